@@ -1,7 +1,7 @@
-//! Whether a node's link is far weaker than its peers', and whether it has healed.
+//! Whether a node's link is weaker than its peers', and whether it has healed.
 //!
-//! A queue alone proves nothing, since among equal links the busiest has one. A weak link queues while it carries far
-//! fewer packets than others have. Relieved, it has no queue, so it must pass a trial. See journal/slow-links.md.
+//! A queue alone proves nothing, since among equal links the busiest has one. A weak link queues while it carries
+//! fewer packets and bytes than others have. Relieved, it has no queue, so it must pass a trial. See journal/slow-links.md.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use lg_mux::{Lane, LinkReading, Net};
+use lg_mux::{Lane, LinkReading, Net, Traffic};
 use lg_types::cluster::NodeState;
 use lg_types::{Host, NodeId};
 use parking_lot::Mutex;
@@ -22,12 +22,13 @@ use crate::protocol::{Ping, ReadLink, SeemsSlow};
 
 /// Two beats, in which the transport times every busy path once.
 const SAMPLE: Duration = Duration::from_millis(200);
-/// Fewer than for a processor or a disk, since the count of packets must agree too.
+/// Fewer than for a processor or a disk, since the traffic must agree too.
 const SAMPLES: usize = 3;
 /// Longer than any queue that the bulk budget lets stand.
 const HARMLESS_QUEUE: Duration = Duration::from_millis(25);
-/// A peer must have carried this many times the packets.
-const WEAKER: u64 = 2;
+/// A weak link carries under this part of what a peer's has. One that falls short by less copes, since its
+/// owners then send in rounds. See journal/packets.md.
+const WEAK_PERCENT: u64 = 75;
 const TRIAL_EVERY: Duration = Duration::from_secs(2);
 const TRIAL_MILLIS: u64 = 500;
 /// A trial sends each of these at most a ping a millisecond, so that none share a packet.
@@ -45,16 +46,20 @@ pub struct LinkPace {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Way {
     queue: Delays,
-    /// The most packets a second during those samples.
-    packets: u64,
+    /// The most a second during those samples.
+    rate: Traffic,
     /// The most since it last had a queue, which showed its limit.
-    peak: u64,
+    peak: Traffic,
+}
+
+fn falls_short(own: u64, peer: u64) -> bool {
+    own < peer.saturating_mul(WEAK_PERCENT) / 100
 }
 
 impl LinkPace {
     pub fn is_far_behind(&self, peer: &LinkPace) -> bool {
-        let peak = peer.ways[0].peak.max(peer.ways[1].peak);
-        self.ceiling.is_some_and(|ceiling| ceiling < peak / WEAKER) || self.chokes_at(peer).is_some()
+        let peak = peer.ways[0].peak.packets.max(peer.ways[1].peak.packets);
+        self.ceiling.is_some_and(|ceiling| falls_short(ceiling, peak)) || self.chokes_at(peer).is_some()
     }
 
     pub fn keeps_up_with(&self, peer: &LinkPace) -> bool {
@@ -68,19 +73,22 @@ impl LinkPace {
 
     fn chokes_at(&self, peer: &LinkPace) -> Option<u64> {
         let weak = self.ways.iter().zip(&peer.ways).filter(|(own, peer)| {
-            own.queue.is_far_behind(peer.queue, HARMLESS_QUEUE) && own.packets < peer.peak / WEAKER
+            own.queue.is_far_behind(peer.queue, HARMLESS_QUEUE)
+                && falls_short(own.rate.packets, peer.peak.packets)
+                && falls_short(own.rate.bytes, peer.peak.bytes)
         });
-        weak.map(|(own, _)| own.packets).max()
+        weak.map(|(own, _)| own.rate.packets).max()
     }
 }
 
 #[derive(Default)]
 struct Meter {
-    /// When the last sample ended, and the counts of packets then.
-    last: Option<(Instant, [u64; 2])>,
+    /// When the last sample ended, and the counts then.
+    last: Option<(Instant, [Traffic; 2])>,
     queues: [Samples<Duration, SAMPLES>; 2],
     packets: [Samples<u64, SAMPLES>; 2],
-    peaks: [u64; 2],
+    bytes: [Samples<u64, SAMPLES>; 2],
+    peaks: [Traffic; 2],
     /// The packets a second at which it last seemed weak beside a peer.
     ceiling: Option<u64>,
     is_on_trial: bool,
@@ -89,20 +97,24 @@ struct Meter {
 
 impl Meter {
     fn add(&mut self, reading: LinkReading, now: Instant) {
-        let Some((then, before)) = self.last.replace((now, reading.packets)) else { return };
+        let Some((then, before)) = self.last.replace((now, reading.traffic)) else { return };
         for (way, before) in before.into_iter().enumerate() {
-            let rate =
-                (reading.packets[way].saturating_sub(before) as f64 / (now - then).as_secs_f64()) as u64;
+            let a_second = |count: u64, before| {
+                (count.saturating_sub(before) as f64 / (now - then).as_secs_f64()) as u64
+            };
+            let rate = reading.traffic[way].combine(before, a_second);
             self.queues[way].add(reading.queues[way]);
-            self.packets[way].add(rate);
-            self.peaks[way] = if has_queue(&reading) { rate } else { self.peaks[way].max(rate) };
+            self.packets[way].add(rate.packets);
+            self.bytes[way].add(rate.bytes);
+            self.peaks[way] =
+                if has_queue(&reading) { rate } else { self.peaks[way].combine(rate, u64::max) };
         }
     }
 
     fn read(&self) -> LinkPace {
         let ways = [0, 1].map(|way| Way {
             queue: self.queues[way].delays(),
-            packets: self.packets[way].most(),
+            rate: Traffic { packets: self.packets[way].most(), bytes: self.bytes[way].most() },
             peak: self.peaks[way],
         });
         LinkPace { ways, ceiling: self.ceiling.filter(|_| self.is_on_trial) }

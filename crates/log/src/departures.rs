@@ -41,3 +41,16 @@ impl Departures {
         self.next = has_queue.then(|| now + self.queue.min(LONGEST));
     }
 }
+
+#[test]
+fn one_stall_starts_no_rounds_and_a_queue_is_forgotten() {
+    let (mut departures, now) = (Departures::default(), Instant::now());
+    let mut gap_after = |answers, at| {
+        (0..answers).for_each(|_| departures.observe(REMEMBERED, now));
+        departures.departed(at);
+        departures.next(at).map(|next| next - at)
+    };
+    assert_eq!(gap_after(8, now), None);
+    assert_eq!(gap_after(100, now), Some(LONGEST));
+    assert_eq!(gap_after(0, now + REMEMBERED), None);
+}

@@ -1,4 +1,4 @@
-//! How long bytes queue on this machine's own link, and how many packets that carries.
+//! How long bytes queue on this machine's own link, and how much that carries.
 //!
 //! A queue on that link delays every path. One at a peer, or on the way to another zone, delays only some.
 
@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use lg_types::NodeId;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use crate::delay::Delays;
 
@@ -13,8 +14,21 @@ use crate::delay::Delays;
 const FEWEST_PEERS: usize = 3;
 const MOST_PEERS: usize = 16;
 
-/// The packets that this machine has ever received and sent.
-pub(crate) type PacketCounter = Box<dyn Fn() -> [u64; 2] + Send + Sync>;
+/// What passes one way. A link can run out of either.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Traffic {
+    pub packets: u64,
+    pub bytes: u64,
+}
+
+impl Traffic {
+    pub fn combine(self, other: Traffic, how: impl Fn(u64, u64) -> u64) -> Traffic {
+        Traffic { packets: how(self.packets, other.packets), bytes: how(self.bytes, other.bytes) }
+    }
+}
+
+/// What this machine has ever received and sent.
+pub(crate) type TrafficCounter = Box<dyn Fn() -> [Traffic; 2] + Send + Sync>;
 
 /// Inbound, then outbound.
 pub struct LinkReading {
@@ -22,18 +36,18 @@ pub struct LinkReading {
     /// for part of its path. Yet no queue is longer than a whole round trip, as to the one other node of a small zone.
     pub queues: [Duration; 2],
     /// A running count, with those of clients and other programs.
-    pub packets: [u64; 2],
+    pub traffic: [Traffic; 2],
 }
 
 pub(crate) struct Gauge {
     /// Each path's shortest queues, and then its shortest round trip with them, in microseconds.
     shortest: Mutex<Vec<(NodeId, [u64; 3])>>,
-    count_packets: PacketCounter,
+    count_traffic: TrafficCounter,
 }
 
 impl Gauge {
-    pub fn new(count_packets: PacketCounter) -> Gauge {
-        Gauge { shortest: Mutex::default(), count_packets }
+    pub fn new(count_traffic: TrafficCounter) -> Gauge {
+        Gauge { shortest: Mutex::default(), count_traffic }
     }
 
     pub fn note(&self, peer: NodeId, delays: &Delays) {
@@ -54,18 +68,29 @@ impl Gauge {
             paths.sort_unstable_by_key(|(_, queues)| queues[way]);
             Duration::from_micros(paths[usize::from(paths.len() > FEWEST_PEERS)].1[way].min(quickest_trip))
         });
-        Some(LinkReading { queues, packets: (self.count_packets)() })
+        Some(LinkReading { queues, traffic: (self.count_traffic)() })
     }
 }
 
 impl Default for Gauge {
     fn default() -> Gauge {
-        Gauge::new(Box::new(|| [0; 2]))
+        Gauge::new(Box::new(Default::default))
     }
 }
 
+pub(crate) fn machine_traffic() -> [Traffic; 2] {
+    let (packets, devices) = (tcp_packets(), std::fs::read_to_string("/proc/net/dev").unwrap_or_default());
+    [0, 1].map(|way| Traffic { packets: packets[way], bytes: device_bytes(&devices, way) })
+}
+
+/// Each device has eight counts for each way, of which bytes are the first.
+fn device_bytes(table: &str, way: usize) -> u64 {
+    let devices = table.lines().filter_map(|row| row.split_once(':')).filter(|(name, _)| name.trim() != "lo");
+    devices.filter_map(|(_, counts)| counts.split_whitespace().nth(8 * way)?.parse::<u64>().ok()).sum()
+}
+
 /// The kernel's counts for TCP, since only those include acknowledgements and show which writes shared a packet.
-pub(crate) fn tcp_packets() -> [u64; 2] {
+fn tcp_packets() -> [u64; 2] {
     let table = std::fs::read_to_string("/proc/net/snmp").unwrap_or_default();
     ["InSegs", "OutSegs"].map(|name| {
         let mut rows = table.lines().filter(|row| row.starts_with("Tcp:")).map(str::split_whitespace);
@@ -77,6 +102,13 @@ pub(crate) fn tcp_packets() -> [u64; 2] {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn bytes_are_those_of_all_devices_but_loopback() {
+        let table = "Inter-|   Receive\n face |bytes    packets\n    lo: 900 1 0 0 0 0 0 0 900 1 0 0 0 0 0 0\n  \
+            eth0: 10 1 0 0 0 0 0 0 200 2 0 0 0 0 0 0\n  eth1:3 1 0 0 0 0 0 0 40 2 0 0 0 0 0 0\n";
+        assert_eq!([0, 1].map(|way| device_bytes(table, way)), [13, 240]);
+    }
 
     #[test]
     fn the_kernel_counts_a_connections_packets() {

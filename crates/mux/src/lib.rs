@@ -64,7 +64,7 @@ mod writer;
 pub use authority::{Authority, Holder, NODE_NAME};
 pub use call::{Arrived, Call, Reply, Responder, Room};
 pub use error::NetError;
-pub use gauge::LinkReading;
+pub use gauge::{LinkReading, Traffic};
 #[cfg(feature = "fuzz")]
 pub use link::feed::feed;
 pub use memory::{Capacity, MemoryNetwork};

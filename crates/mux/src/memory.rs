@@ -18,7 +18,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
-use crate::gauge::PacketCounter;
+use crate::gauge::{Traffic, TrafficCounter};
 use crate::wire::{
     CONNECT_RETRY, CONNECT_TIMEOUT, Connecting, Dialler, Packets, Socket, UNACKNOWLEDGED_TIMEOUT, Wire,
 };
@@ -42,14 +42,14 @@ const PACKET_BYTES: u64 = 1448;
 struct Line {
     capacity: Option<Capacity>,
     free_at: Duration,
-    packets: u64,
+    passed: Traffic,
 }
 
 impl Line {
     /// How long a write takes to get through.
     fn pass(&mut self, bytes: u64, now: Duration) -> Duration {
         let packets = bytes.div_ceil(PACKET_BYTES);
-        self.packets += packets;
+        self.passed = self.passed.combine(Traffic { packets, bytes }, u64::saturating_add);
         let Some(capacity) = self.capacity else { return Duration::ZERO };
         let nanos = (packets * 1_000_000_000 / capacity.packets).max(bytes * 8_000_000_000 / capacity.bits);
         self.free_at = self.free_at.max(now) + Duration::from_nanos(nanos);
@@ -157,6 +157,11 @@ impl MemoryNetwork {
     /// What the node's link cannot carry waits in a queue, which drops nothing.
     pub fn set_capacity(&self, node: NodeId, capacity: Option<Capacity>) {
         self.0.lock().lines.entry(node).or_default().iter_mut().for_each(|line| line.capacity = capacity);
+    }
+
+    /// All that the node has ever sent.
+    pub fn sent(&self, node: NodeId) -> Traffic {
+        self.0.lock().lines.entry(node).or_default()[1].passed
     }
 
     /// Silently holds what `from` sends to `to`.
@@ -295,12 +300,12 @@ impl Wire for Port {
         })
     }
 
-    fn packet_counter(&self) -> PacketCounter {
+    fn traffic_counter(&self) -> TrafficCounter {
         let (world, node) = (Arc::downgrade(&self.network.0), self.node);
         Box::new(move || {
             let count =
-                |world: &mut World| world.lines.entry(node).or_default().each_ref().map(|line| line.packets);
-            world.upgrade().map_or([0; 2], |world| count(&mut world.lock()))
+                |world: &mut World| world.lines.entry(node).or_default().each_ref().map(|line| line.passed);
+            world.upgrade().map_or_else(Default::default, |world| count(&mut world.lock()))
         })
     }
 

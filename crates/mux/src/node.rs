@@ -86,7 +86,7 @@ pub(crate) fn start(id: NodeId, boot: u64, wire: impl Wire) -> Net {
     let news = News::new(commands.bell.clone());
     let (events, event_queue) = mpsc::unbounded_channel();
     let changes = broadcast::Sender::new(1024);
-    let gauge = Arc::new(Gauge::new(wire.packet_counter()));
+    let gauge = Arc::new(Gauge::new(wire.traffic_counter()));
     let paths = Arc::new(Paths { gauge: gauge.clone(), ..Paths::default() });
     let net = Net::new(id, boot, commands.clone(), changes.clone(), paths.clone());
     let relayed = events.clone();

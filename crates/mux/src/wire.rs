@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use lg_types::NodeId;
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use crate::gauge::{PacketCounter, tcp_packets};
+use crate::gauge::{TrafficCounter, machine_traffic};
 use crate::tls::{Credentials, Proof};
 
 /// A dial that the peer's machine has not answered by then fails.
@@ -56,8 +56,8 @@ pub(crate) type Dialler =
 pub(crate) trait Wire: Send + 'static {
     fn dialler(&self) -> Dialler;
 
-    fn packet_counter(&self) -> PacketCounter {
-        Box::new(tcp_packets)
+    fn traffic_counter(&self) -> TrafficCounter {
+        Box::new(machine_traffic)
     }
 
     /// For the connections that are made from now on.

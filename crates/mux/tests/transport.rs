@@ -304,6 +304,29 @@ async fn calls_of_one_type_keep_their_order_and_a_notification_follows_them_what
 }
 
 #[tokio::test(start_paused = true)]
+async fn calls_time_their_path_without_a_packet_for_that() {
+    let (network, one, two) = memory_pair(1);
+    network.set_delay(ms(1), ms(1));
+    two.serve::<Numbered>(|_, _, responder| {
+        tokio::spawn(async move {
+            sleep(ms(5)).await;
+            responder.reply(&());
+        });
+    });
+    ping(&one, TWO).await.unwrap();
+    sleep(ms(100)).await;
+    network.set_distance(ONE, TWO, ms(10));
+    let packets = || network.sent(ONE).packets + network.sent(TWO).packets;
+    let before = packets();
+    for _ in 0..20 {
+        one.call(TWO, Lane::Commit, &Numbered(0, Bytes::new())).await.unwrap();
+        sleep(ms(300)).await;
+    }
+    assert_eq!(packets() - before, 40);
+    assert!(one.links().await[0].network_delay >= ms(9));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_chore_runs_after_all_the_messages_of_its_turn() {
     let (_network, one, two) = memory_pair(2);
     let ((seen, mut order), net) = (mpsc::unbounded_channel(), two.clone());

@@ -118,6 +118,22 @@ async fn a_starved_link_is_named_relieved_and_kept_aside_until_it_heals() {
     assert!(cluster.map().tablets().any(|tablet| tablet.owner.node.0 == 8));
 }
 
+/// As on a machine whose host withholds a third of its time, if its cores carry its packets.
+#[tokio::test(start_paused = true)]
+async fn a_link_that_carries_two_thirds_of_its_traffic_is_set_aside() {
+    let cluster = start().await;
+    let _load = traffic(&cluster, 30, Lane::Commit, 100, ms(100));
+    stays(&cluster, &[], 3).await;
+    let sent = || cluster.network.sent(NodeId(8)).packets;
+    let before = sent();
+    stays(&cluster, &[], 1).await;
+    let packets = (sent() - before) * 2 / 3;
+    cluster.network.set_capacity(NodeId(8), Some(Capacity { packets, bits: u64::MAX }));
+    let took = cluster.until("a verdict", |map| map.state(NodeId(8)) == NodeState::Slow).await;
+    assert!(took < ms(3000), "{took:?}");
+    stays(&cluster, &[8], 40).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_leader_with_a_starved_link_stays_aside_under_its_successor() {
     let cluster = start().await;
@@ -243,7 +259,6 @@ async fn a_link_that_gets_longer_is_not_slow() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "left: [8]")] // A known issue.
 async fn an_equal_link_full_of_large_packets_is_not_slow() {
     let cluster = start().await;
     cap_all(&cluster, Capacity { packets: u64::MAX, bits: 2_000_000 });

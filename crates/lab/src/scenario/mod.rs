@@ -5,6 +5,7 @@ mod failover;
 mod freight;
 mod growth;
 mod holders;
+mod ill_machine;
 mod late_packets;
 mod main_job;
 mod overload;
@@ -48,6 +49,8 @@ enum Scenario {
     SlowNode,
     /// The same without joins, while one machine's link carries a fifth of its usual packets
     SlowLink,
+    /// The same with half its packets, while its clients stay with it; also counts the packets of an update
+    IllMachine,
     /// The main job while a node loses its disk; times the return to full redundancy
     Rebuild,
     /// The main job before and while one machine delays what it sends by up to 20 ms; times the joins
@@ -124,6 +127,7 @@ pub fn run(options: &Options, network: &Network) -> Result<Report> {
             | Scenario::ZoneLoss
             | Scenario::SlowNode
             | Scenario::SlowLink
+            | Scenario::IllMachine
             | Scenario::Rebuild
             | Scenario::LatePackets
             | Scenario::MainJob
@@ -158,6 +162,7 @@ pub fn run(options: &Options, network: &Network) -> Result<Report> {
                 }
                 Scenario::SlowNode => slow_node::run(options, &cluster, &mut report).await,
                 Scenario::SlowLink => slow_link::run(options, &cluster, &mut report).await,
+                Scenario::IllMachine => ill_machine::run(options, &cluster, &mut report).await,
                 Scenario::Rebuild => failover::rebuild(options, &cluster, &mut report).await,
                 Scenario::LatePackets => late_packets::run(options, &cluster, &mut report).await,
                 Scenario::MainJob => main_job::run(options, &cluster, &mut report).await,

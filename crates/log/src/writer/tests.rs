@@ -1,4 +1,4 @@
-//! Counts the packets that confirmations add, for one owner whose stores answer after fixed, simulated times.
+//! Counts the packets of appends and confirmations, for one owner whose stores answer after fixed, simulated times.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -16,14 +16,24 @@ struct Outcome {
     /// Requests for confirmation that left without an append to the same store.
     lone: usize,
     shared: usize,
+    appends: usize,
     waits: Vec<Duration>,
 }
 
 /// One second, with so many saves and as many reads.
 fn run(rate: f64, saves_packets: bool, save: impl Fn(Duration) -> Duration) -> Outcome {
+    run_on_path(rate, saves_packets, save, [ROUND_TRIP, Duration::ZERO])
+}
+
+fn run_on_path(
+    rate: f64,
+    saves_packets: bool,
+    save: impl Fn(Duration) -> Duration,
+    [round_trip, queue]: [Duration; 2],
+) -> Outcome {
     let (mut writer, progress) = (Writer::new(NodeId(1)), Arc::new(Mutex::new(Progress::default())));
     let key = open(&mut writer, progress.clone());
-    writer.saves_packets = saves_packets;
+    (writer.saves_packets, writer.departures.round_trip) = (saves_packets, round_trip);
     let (mut rng, start, mut outcome) = (fastrand::Rng::with_seed(1), Instant::now(), Outcome::default());
     let (mut flights, mut tickets) = (BTreeMap::new(), VecDeque::new());
     for now in (0..20_000).map(|step| start + step * STEP) {
@@ -38,11 +48,12 @@ fn run(rate: f64, saves_packets: bool, save: impl Fn(Duration) -> Duration) -> O
         let mut actions = Actions::default();
         writer.poll(now, &mut actions);
         actions.reports.iter().for_each(|(observer, progress)| observer(progress));
+        outcome.appends += actions.appends.len();
         for (_, request, _) in &actions.appends {
             flights.insert((now + save(now - start), request.serial), *request);
         }
         for (store, request, _) in &actions.confirms {
-            flights.insert((now + ROUND_TRIP, request.serial), *request);
+            flights.insert((now + round_trip + queue, request.serial), *request);
             let is_shared = actions.appends.iter().any(|(to, ..)| to == store);
             let count = if is_shared { &mut outcome.shared } else { &mut outcome.lone };
             *count += usize::from(*store != writer.node);
@@ -81,6 +92,18 @@ fn a_confirmation_waits_under_a_millisecond_even_when_every_disk_stalls() {
     let Outcome { waits, .. } = run(12_000.0, true, |at| if at < half { SAVE } else { 100 * half });
     assert!(waits.len() > 11_500);
     assert!(waits.iter().all(|wait| *wait <= Duration::from_millis(1)));
+}
+
+#[test]
+fn requests_leave_in_rounds_if_they_queue_and_not_if_their_path_is_long() {
+    let delay = Duration::from_millis(8);
+    let run = |saves_packets, path| run_on_path(440.0, saves_packets, |_| delay + SAVE, path);
+    let [singly, queued, far] =
+        [(false, [ROUND_TRIP, delay]), (true, [ROUND_TRIP, delay]), (true, [delay, Duration::ZERO])]
+            .map(|(saves_packets, path)| run(saves_packets, path));
+    assert!(2 * (queued.appends + queued.lone) < singly.appends + singly.lone);
+    assert!(queued.waits.len() > 400 && queued.waits.iter().all(|wait| *wait < 2 * delay + 2 * SAVE));
+    assert_eq!(far.appends, run(false, [delay, Duration::ZERO]).appends);
 }
 
 #[test]

@@ -304,7 +304,6 @@ impl Model {
         let bytes_a_link = self.wires.bytes_a_micro * period as f64 / links.len() as f64 / 1.07;
         for (&peer, link) in links {
             if self.rng.u64(..RENEW_EVERY) < period || now < period {
-                link.pacing.probe(now);
                 link.unpaced.push(Packet::Renewal(now + work));
             }
             if now % 1_000_000 < period {
@@ -359,8 +358,12 @@ impl Model {
 
 impl Link {
     fn transmit(&mut self, backlog: ByClass, packet_bytes: u64, now: u64) -> Vec<Packet> {
+        if backlog != [0; 2] {
+            self.pacing.probe(now);
+        }
         if !self.unpaced.is_empty() {
             self.pacing.stamp_this_write();
+            self.pacing.stamp_if_due(now);
         }
         let mut packets = Vec::from_iter(self.pacing.report(backlog, now).map(Packet::Report));
         packets.append(&mut self.unpaced);
