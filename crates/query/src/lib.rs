@@ -85,6 +85,8 @@ pub struct Request {
     pub workers: Option<usize>,
     /// `leasegrid.joins_in_place`.
     pub joins_in_place: bool,
+    /// `leasegrid.lost_workers`, for tests: after each of so many batches, the query goes on without one of its nodes.
+    pub lost_workers: u8,
     /// For [`Engine::running`].
     pub text: Arc<str>,
     pub role: String,

@@ -70,6 +70,7 @@ const KNOWN: &[(&str, &str, Rule)] = &[
     ("leasegrid.express_steps", "4", Rule::Acts),
     ("leasegrid.fast_paths", "on", Rule::Acts),
     ("leasegrid.joins_in_place", "on", Rule::Acts),
+    ("leasegrid.lost_workers", "0", Rule::Acts),
     (MAX_QUERIES, "0", Rule::Acts),
     (MAX_STATEMENT_TIME, "0", Rule::Acts),
     (MAX_TRANSACTION_TIME, "0", Rule::Acts),
@@ -162,6 +163,8 @@ pub struct Settings {
     pub shuffles_both_sides: bool,
     /// How many of the express lane's last [steps](Step) `leasegrid.express_steps` leaves to the driver.
     pub skipped_express_steps: u8,
+    /// See [`lg_query::Request::lost_workers`].
+    pub lost_workers: u8,
     pub restoring: bool,
     /// The backup is of 0.1.0 or 0.2.0.
     pub restoring_older: bool,
@@ -405,6 +408,7 @@ impl Settings {
                 self.shuffles_both_sides = !boolean(name, value)?;
                 shown = on_off(!self.shuffles_both_sides).into();
             }
+            "leasegrid.lost_workers" => self.lost_workers = value.parse().map_err(|_| invalid(name, value))?,
             "leasegrid.restoring" => {
                 if value == "older" {
                     (self.restoring, self.restoring_older) = (true, true);

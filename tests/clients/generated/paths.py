@@ -28,11 +28,16 @@ class Path:
     has_parameters: bool = False
     # How many rows a cursor fetches at a time, if there is one.
     fetches: int = 0
+    # After each of so many batches of rows, a query goes on with other workers.
+    lost_workers: int = 0
+
+    def settings(self):
+        return [own for own in (self.plan, self.lost_workers and f"leasegrid.lost_workers = {self.lost_workers}") if own]
 
 
 def paths_of(statement):
     """Each way to plan it, on each cluster. Its text decides how it is sent, so a shrunk scenario does the same."""
-    dice = random.Random(statement.sql)
+    dice, losses = random.Random(statement.sql), random.Random(f"losses {statement.sql}")
     for cluster in "usual", "shrunk":
         plans = [PLANS[0], PLANS[1], dice.choice([PLANS[2]] * 3 + [PLANS[3]])]
         # A write is saved by the last path only. Those at the owner need it to be the first plan's.
@@ -42,7 +47,8 @@ def paths_of(statement):
             commits = not statement.unsaved and (plan == plans[-1] or not statement.writes)
             level = "" if commits and dice.random() < (0.7 if statement.writes else 0.4) else dice.choice(LEVELS)
             fetches = dice.choice([0, 0, 2, 50]) if level and not statement.writes else 0
-            yield Path(cluster, plan, level, commits, dice.random() < 0.4, fetches)
+            lost_workers = losses.choice([0, 0, 1, 2]) if "workers" in plan else 0
+            yield Path(cluster, plan, level, commits, dice.random() < 0.4, fetches, lost_workers)
 
 
 class Failed(Exception):
@@ -56,7 +62,7 @@ class Server:
         self.db, self.other = (psycopg.connect(url, autocommit=True) for url in urls)
         names = re.findall(r"\b[a-z]\w*", scenario.objects)
         self.scenario, self.names, self.suffix = scenario, re.compile(rf"\b({'|'.join(names)})\b"), suffix
-        self.plan = ""
+        self.settings = []
         for db in self.db, self.other:
             self.run("; ".join(f"SET {setting}" for setting in scenario.settings), db=db)
         self.run("; ".join([scenario.setup, *indexes]))
@@ -117,9 +123,10 @@ class Server:
 
     def outcome(self, statement, path):
         scenario, sql = self.scenario, statement.sql
-        if path.plan != self.plan:
-            self.run("RESET leasegrid.fast_paths; RESET leasegrid.workers" + f"; SET {path.plan}" * bool(path.plan))
-            self.plan = path.plan
+        if path.settings() != self.settings:
+            resets = [f"RESET {setting.split()[0]}" for setting in self.settings]
+            self.settings = path.settings()
+            self.run("; ".join(resets + [f"SET {setting}" for setting in self.settings]))
         # A sequence that stays busy may skip values.
         self.ask_sequence("setval('{}', 1)")
         if path.level:
@@ -226,7 +233,8 @@ def transcript(case):
     *earlier, last = scenario.statements
     lines = [scenario.setup.strip(), *scenario.indexes, *(f"SET {setting}" for setting in scenario.settings)]
     lines += [sql for own in earlier for sql in (own.saved, own.sql * (not own.unsaved))]
-    lines += [last.saved, path.plan and f"SET {path.plan}", path.level and f"BEGIN ISOLATION LEVEL {path.level}"]
+    lines += [last.saved, *(f"SET {setting}" for setting in path.settings())]
+    lines += [path.level and f"BEGIN ISOLATION LEVEL {path.level}"]
     return "\n".join(f"{sql.strip().rstrip(';')};" for sql in [*lines, last.unsaved, last.sql] if sql)
 
 
@@ -261,7 +269,7 @@ def simpler(case):
             yield having(statements=(*fewer, last))
     for at in range(len(earlier)):
         yield having(statements=(*earlier[:at], *earlier[at + 1 :], last))
-    for plain in {"cluster": "usual"}, {"plan": ""}, {"has_parameters": False}, {"fetches": 0}:
+    for plain in {"cluster": "usual"}, {"plan": ""}, {"has_parameters": False}, {"fetches": 0}, {"lost_workers": 0}:
         if replace(path, **plain) != path:
             yield Case(scenario, replace(path, **plain))
     for fewer in [()] * bool(scenario.indexes) + [tuple(set(scenario.indexes) - {index}) for index in scenario.indexes]:

@@ -25,6 +25,7 @@ impl Statement {
             let (mut receipts, is_repeatable) = (Receipts::new(&self.engine, &root.plan), self.is_repeatable(&root));
             let slice_rows = SLICE_ROWS.min(receipts.room / SLICES_OF_ROOM);
             let (mut slices, mut may_slice) = (None::<Slices>, receipts.is_steady && doubts.is_empty());
+            let mut losses = if receipts.is_steady { self.request.lost_workers } else { 0 };
             'runs: loop {
                 let goal = Goal { root: &root, doubts: &doubts, receipts: &receipts, to_end: false };
                 let (mut attempt, mut next) = self.begin(goal).await?;
@@ -36,6 +37,12 @@ impl Statement {
                     receipts.add(&batch)?;
                     given += batch.rows;
                     yield batch;
+                    if losses > 0 && receipts.start_over() {
+                        losses -= 1;
+                        self.avoided.lock().extend(attempt.run.site.0.roster.nodes.get(1));
+                        tracing::debug!("running a query again, as if it had lost a worker");
+                        continue 'runs;
+                    }
                     if receipts.count().is_some_and(|count| count >= slice_rows) && std::mem::take(&mut may_slice) {
                         slices = Slices::of(&root.plan, slice_rows);
                         if let Some(slices) = &mut slices {

@@ -205,6 +205,7 @@ impl Executor<'_> {
             results: execution.results.clone(),
             system: Arc::new(Viewer::of(self.session)),
             workers: self.session.settings.workers,
+            lost_workers: self.session.settings.lost_workers,
             joins_in_place: !self.session.settings.shuffles_both_sides,
             text: self.session.activity.statement(),
             role: self.session.activity.identity.to_string(),
