@@ -315,7 +315,7 @@ async fn calls_time_their_path_without_a_packet_for_that() {
     });
     ping(&one, TWO).await.unwrap();
     sleep(ms(100)).await;
-    network.set_distance(ONE, TWO, ms(10));
+    network.set_distance(TWO, ONE, ms(10));
     let packets = || network.sent(ONE).packets + network.sent(TWO).packets;
     let before = packets();
     for _ in 0..20 {
