@@ -1,4 +1,4 @@
-//! The main job without joins, before and while one machine carries half its usual packets, as when its host withholds the
+//! The main job without joins, before and while one machine carries 60% of its usual packets, as when its host withholds the
 //! cores that carry them. Its clients stay with it.
 
 use anyhow::Result;
@@ -14,7 +14,7 @@ use crate::figures::{RENEWAL_LIMIT_MS, Report};
 use crate::network::Network;
 use crate::shape::Shape;
 
-const PART: f64 = 0.5;
+const PART: f64 = 0.6;
 
 pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> Result<()> {
     let (network, mut job) = (&cluster.network, job_options(options, cluster, options.seconds));

@@ -49,7 +49,7 @@ enum Scenario {
     SlowNode,
     /// The same without joins, while one machine's link carries a fifth of its usual packets
     SlowLink,
-    /// The same with half its packets, while its clients stay with it; also counts the packets of an update
+    /// The same with 60% of its packets, while its clients stay with it; also counts the packets of an update
     IllMachine,
     /// The main job while a node loses its disk; times the return to full redundancy
     Rebuild,

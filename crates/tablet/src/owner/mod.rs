@@ -57,6 +57,7 @@ struct Node {
     config: Config,
     slots: Mutex<HashMap<TabletId, Arc<Slot>>>,
     partings: Mutex<HashMap<(TabletId, Epoch), Arc<Parting>>>,
+    questions_to_control: parting::Questions,
     /// Over all its tablets.
     requests_per_second: AtomicU32,
     /// When a gateway last took a snapshot of them all.
@@ -85,6 +86,7 @@ impl Tablets {
             config,
             slots,
             partings,
+            questions_to_control: Default::default(),
             requests_per_second,
             last_snapshot,
             recuts,
