@@ -1,4 +1,4 @@
-//! Work that asks other nodes, shared by all who wait for it together.
+//! Work that asks every node, shared by all who wait for it together.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,9 +7,10 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-/// A round waits for the one before it, but for `MILLIS` at most, since a slow node may hold that up.
-#[derive(Clone)]
-pub struct Rounds<T, const MILLIS: u64 = 2>(Arc<State<T>>);
+/// A round waits for the one before it, but not for one that a slow node holds up.
+const LONGEST_GATHERING: Duration = Duration::from_millis(2);
+
+pub struct Rounds<T>(Arc<State<T>>);
 
 struct State<T> {
     /// The outcome of the round that has yet to begin.
@@ -17,20 +18,20 @@ struct State<T> {
     turn: tokio::sync::Mutex<()>,
 }
 
-impl<T, const MILLIS: u64> Default for Rounds<T, MILLIS> {
-    fn default() -> Self {
+impl<T> Default for Rounds<T> {
+    fn default() -> Rounds<T> {
         Rounds(Arc::new(State { next: Mutex::default(), turn: Default::default() }))
     }
 }
 
-impl<T: Clone + Send + Sync + 'static, const MILLIS: u64> Rounds<T, MILLIS> {
+impl<T: Clone + Send + Sync + 'static> Rounds<T> {
     /// The outcome of a round that begins after this call. That is `round`, or another caller's. It runs as a task of its
     /// own, so no caller's end or state affects the others.
     pub async fn join(&self, round: impl Future<Output = T> + Send + 'static) -> T {
         let start = || {
             let (state, (sender, outcome)) = (self.0.clone(), watch::channel(None));
             tokio::spawn(async move {
-                let _turn = timeout(Duration::from_millis(MILLIS), state.turn.lock()).await;
+                let _turn = timeout(LONGEST_GATHERING, state.turn.lock()).await;
                 *state.next.lock() = None;
                 tokio::select! {
                     biased;
@@ -58,7 +59,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn those_who_arrive_during_a_round_share_the_next() {
-        let rounds = Rounds::<_>::default();
+        let rounds = Rounds::default();
         let arrive = async |nth: usize, after| {
             sleep(Duration::from_millis(after)).await;
             rounds.join(async move { (sleep(Duration::from_millis(50)).await, nth).1 }).await

@@ -4,7 +4,6 @@ use lg_mux::{Call, Lane};
 use lg_types::cluster::{Command, Control};
 use lg_types::{NodeId, TableId};
 use serde::{Deserialize, Serialize};
-use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::*;
@@ -27,21 +26,6 @@ async fn a_refresh_waits_for_no_commit() {
     tokio::spawn(async move { plane.propose(CREATE).await });
     sleep(ms(20)).await;
     assert!(matches!(timeout(ms(20), cluster.plane(7).refresh()).await, Ok(Ok(()))));
-}
-
-#[tokio::test(start_paused = true)]
-async fn refreshes_that_overlap_share_the_leaders_rounds() {
-    let cluster = Cluster::start(8).await;
-    cluster.network.set_delay(ms(5), ms(5));
-    let (leader, mut refreshes) = (NodeId(cluster.leader().await), JoinSet::new());
-    let before = cluster.network.sent(leader).packets;
-    for plane in std::iter::repeat_n(cluster.plane(8), 1000) {
-        refreshes.spawn(async move { timeout(ms(50), plane.refresh()).await });
-        sleep(ms(1)).await;
-    }
-    assert!(refreshes.join_all().await.iter().all(|refreshed| matches!(refreshed, Ok(Ok(())))));
-    let packets = cluster.network.sent(leader).packets - before;
-    assert!(packets < 1000, "{packets}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -57,7 +57,6 @@ struct Node {
     config: Config,
     slots: Mutex<HashMap<TabletId, Arc<Slot>>>,
     partings: Mutex<HashMap<(TabletId, Epoch), Arc<Parting>>>,
-    questions_to_control: parting::Questions,
     /// Over all its tablets.
     requests_per_second: AtomicU32,
     /// When a gateway last took a snapshot of them all.
@@ -86,7 +85,6 @@ impl Tablets {
             config,
             slots,
             partings,
-            questions_to_control: Default::default(),
             requests_per_second,
             last_snapshot,
             recuts,

@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lg_mux::{Call, Lane};
 use lg_types::cluster::{ClusterMap, Control, TabletInfo};
-use lg_types::{Epoch, HashMap, HashSet, Rounds, Span, TabletId, Token};
+use lg_types::{Epoch, HashMap, HashSet, Span, TabletId, Token};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -27,10 +27,6 @@ const GATHER: Duration = Duration::from_millis(5);
 /// How long a successor waits to hear which leases were renewed, and how long that is kept for it.
 const PATIENCE: Duration = Duration::from_secs(1);
 const LINGER: Duration = Duration::from_secs(10);
-
-/// Whether the map has caught up. All of a node's tablets ask together, and less often while answers are slow. Many
-/// move at once, and their questions would otherwise fill the leader's link. See journal/renewals-beside-ill-machines.md.
-pub(super) type Questions = Rounds<bool, 25>;
 
 /// Asks the last owner which leases it renewed after it stopped. `None` if it no longer knows.
 #[derive(Serialize, Deserialize)]
@@ -79,8 +75,7 @@ impl Node {
         // One that was stopped for a merge may go on to stop for a move.
         self.partings.lock().entry((slot.info.id, slot.info.epoch)).or_insert_with(|| {
             let (unconfirmed, answers) = mpsc::unbounded_channel();
-            let (control, questions) = (self.control.clone(), self.questions_to_control.clone());
-            tokio::spawn(stand_in(Arc::downgrade(self), control, questions, slot.info.clone(), answers));
+            tokio::spawn(stand_in(Arc::downgrade(self), self.control.clone(), slot.info.clone(), answers));
             Arc::new(Parting { leases: Mutex::new(leases), renewed: Mutex::default(), unconfirmed })
         });
     }
@@ -97,11 +92,10 @@ impl Node {
 async fn stand_in(
     node: Weak<Node>,
     control: Arc<dyn Control>,
-    questions: Questions,
     info: Arc<TabletInfo>,
     answers: mpsc::UnboundedReceiver<Answer>,
 ) {
-    confirm_until_succeeded(&control, &questions, &info, answers).await;
+    confirm_until_succeeded(&*control, &info, answers).await;
     if let Some(parting) = node.upgrade().and_then(|node| node.parting(info.id, info.epoch)) {
         *parting.leases.lock() = HashMap::default();
     }
@@ -112,8 +106,7 @@ async fn stand_in(
 }
 
 async fn confirm_until_succeeded(
-    control: &Arc<dyn Control>,
-    questions: &Questions,
+    control: &dyn Control,
     info: &TabletInfo,
     mut answers: mpsc::UnboundedReceiver<Answer>,
 ) {
@@ -122,9 +115,7 @@ async fn confirm_until_succeeded(
         now.and_then(|now| now.log.as_ref()).is_some_and(|log| log.epoch == info.epoch)
     };
     let confirm = async |batch: Vec<Answer>| {
-        let asker = control.clone();
-        let has_caught_up = questions.join(async move { asker.catch_up().await.is_ok() }).await;
-        let has_authority = has_caught_up && is_named(&control.map());
+        let has_authority = control.catch_up().await.is_ok() && is_named(&control.map());
         batch.into_iter().for_each(|answer| answer(has_authority));
     };
     let (mut maps, mut asked) = (control.watch(), FuturesUnordered::new());
