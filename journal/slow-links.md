@@ -61,4 +61,5 @@ The node was relieved within 3 s each time, with little to spare, and stayed asi
 | Three zones of two, and one moves 40 ms away | One of its nodes was aside for 73 s, since its only near path was the one left out | No queue counts for more than the quickest whole round trip. A new connection's still includes the queue |
 | Seven nodes. A link that is aside heals, and another starves | The second failed every trial of the first, which kept the one place aside for all of 120 s | A trial leaves out peers that are late before it begins, if half are left. They change places in 19 s |
 | One node's delay grows by 40 ms | It is aside for 75 s, until the paths' lengths are learnt again | None yet. A trial before the verdict could tell a delay from a queue |
-| Equal links, short of bits. All carry small packets, and then one fills with large ones | That one is set aside | None yet. Bytes would have to be compared too |
+| Equal links, short of bits. All carry small packets, and then one fills with large ones | That one is set aside | Bytes are compared too |
+| A link carries two thirds of its traffic | It queues for good, and is not set aside | With bytes compared, a link is weak under three quarters of its peers' peaks, not under half. One that falls short by less [copes](packets.md) |
