@@ -30,6 +30,10 @@ impl Departures {
         (self.queue, self.observed_at) = ((self.queue * 31 + queue) / 32, Some(now));
     }
 
+    pub fn queue(&self, now: Instant) -> Duration {
+        if self.observed_at.is_some_and(|at| now < at + REMEMBERED) { self.queue } else { Duration::ZERO }
+    }
+
     /// When small requests may leave, if that is not yet.
     pub fn next(&self, now: Instant) -> Option<Instant> {
         self.next.filter(|next| now < *next)
@@ -37,8 +41,8 @@ impl Departures {
 
     /// The next round follows after as long as requests queue, so on average it adds half to that wait.
     pub fn departed(&mut self, now: Instant) {
-        let has_queue = self.queue >= SHORTEST && self.observed_at.is_some_and(|at| now < at + REMEMBERED);
-        self.next = has_queue.then(|| now + self.queue.min(LONGEST));
+        let queue = self.queue(now);
+        self.next = (queue >= SHORTEST).then(|| now + queue.min(LONGEST));
     }
 }
 

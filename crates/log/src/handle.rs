@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{AcqRel, Release};
+use std::time::Duration;
 
 use bytes::Bytes;
 use lg_mux::{Call, Lane, Net};
@@ -194,6 +195,11 @@ impl Log {
     /// Asks for authority. All tickets that wait, of all this node's logs, share one round.
     pub fn confirm(&self) -> Ticket {
         self.change(|tail, _| tail.confirm())
+    }
+
+    /// How long this node's confirmations lately took beyond their path's round trip.
+    pub fn confirmation_queue(&self) -> Duration {
+        self.shared.writer.lock().departures.queue(Instant::now())
     }
 
     /// Lets stores drop the payloads up to and including `through`, which a saved one has made needless.

@@ -20,6 +20,7 @@
 //! - `remains` is the owner's own copy, for when that cannot be decided.
 
 mod backing;
+mod bystander;
 mod channel;
 mod departures;
 mod handle;
@@ -32,6 +33,7 @@ mod rounds;
 mod tail;
 mod writer;
 
+pub use bystander::confirm_for_owner;
 use bytes::Bytes;
 pub use handle::{Log, Logs};
 pub use lg_shard::{Fence, Floor};

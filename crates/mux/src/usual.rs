@@ -8,6 +8,10 @@ use std::time::Duration;
 pub struct Usual(AtomicU64);
 
 impl Usual {
+    pub fn usual(&self) -> Duration {
+        Duration::from_micros(self.0.load(Relaxed))
+    }
+
     /// An answer is late once it has taken `slack` more than one and a half times the usual.
     pub fn patience(&self, slack: Duration) -> Duration {
         slack + Duration::from_micros(self.0.load(Relaxed) * 3 / 2)

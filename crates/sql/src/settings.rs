@@ -408,7 +408,9 @@ impl Settings {
                 self.shuffles_both_sides = !boolean(name, value)?;
                 shown = on_off(!self.shuffles_both_sides).into();
             }
-            "leasegrid.lost_workers" => self.lost_workers = value.parse().map_err(|_| invalid(name, value))?,
+            "leasegrid.lost_workers" => {
+                self.lost_workers = value.parse().map_err(|_| invalid(name, value))?
+            }
             "leasegrid.restoring" => {
                 if value == "older" {
                     (self.restoring, self.restoring_older) = (true, true);

@@ -37,6 +37,7 @@ mod tablet;
 mod time;
 
 pub use doubts::IsDecided;
+pub use lg_log::confirm_for_owner;
 pub use owner::{RolledBack, Tablets};
 
 /// Sizes and rates. Tests shrink them to force flushes and splits.

@@ -141,6 +141,7 @@ ops! {
     0x416 FindNamed => Vec<Option<(Token, RequestId)>>,
     0x417 AreLive => Vec<(Token, Span)>,
     0x44e RenewAll => bool,
+    0x4fc RenewSoon => Renewed,
     0x41e Vouch => (),
     0x440 Count => Option<i64>,
     0x44c CountOnce => Option<i64>,
@@ -814,6 +815,25 @@ pub struct RenewAll(pub Renew);
 
 impl RenewAll {
     pub const SINCE: lg_types::release::Version = 5;
+}
+
+/// A [`Renew`] whose owner may leave its confirmation to the sender, if all are live.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RenewSoon {
+    pub renew: Renew,
+    /// It does so if its own confirmations queue for longer. `None` if the sender does not know the epoch's log.
+    pub bearable: Option<Duration>,
+}
+
+impl RenewSoon {
+    pub const SINCE: lg_types::release::Version = 6;
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Renewed {
+    pub live: Vec<(Token, Span)>,
+    /// Otherwise it means nothing until [`crate::confirm_for_owner`] has succeeded.
+    pub is_confirmed: bool,
 }
 
 /// Ends leases, durably, and lists those that were live with their whole spans.

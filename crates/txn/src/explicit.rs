@@ -49,6 +49,9 @@ pub(crate) enum Errand {
     Release(Option<Timestamp>),
 }
 
+/// The leases that each tablet was asked about, and those that were live.
+pub(crate) type Answers<'a> = Vec<(Leg<'a, (Span, Token)>, Vec<(Token, Span)>)>;
+
 /// Leases by table, each list in key order.
 pub(crate) type ByTable = BTreeMap<TableId, Vec<(Span, Token)>>;
 
@@ -162,9 +165,10 @@ impl Session {
             Errand::Nothing => self.live_among(route, leases, |leg| AreLive(renew(leg))).await,
             Errand::Renew => {
                 let started = Instant::now();
-                let live = self.live_among(Route { lane: Lane::Lease, ..route }, leases, renew).await;
+                let answers =
+                    self.gateway.renew_each(Route { lane: Lane::Lease, ..route }, leases, renew).await;
                 self.gateway.host.meters.renewals.record(started.elapsed());
-                live
+                self.live_in(route, answers)
             }
             Errand::Release(due_since) => {
                 let (route, mut live) = (acting_on(table, leases.len()), FewMap::default());
@@ -260,9 +264,12 @@ impl Session {
         leases: &[(Span, Token)],
         make: impl Fn(&Leg<(Span, Token)>) -> O,
     ) -> Result<FewMap<Token, Span>> {
-        let answers = unless_dropped(self.gateway.each(route, leases, make).await)?;
+        self.live_in(route, self.gateway.each(route, leases, make).await)
+    }
+
+    fn live_in(&self, route: Route, answers: Result<Answers<'_>>) -> Result<FewMap<Token, Span>> {
         let (mut live, mut ended) = (FewMap::default(), Vec::new());
-        for (leg, answer) in answers {
+        for (leg, answer) in unless_dropped(answers)? {
             let mut here = FewMap::default();
             here.extend(answer);
             for &(_, token) in leg.items {

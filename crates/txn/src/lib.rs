@@ -47,6 +47,7 @@ mod read;
 mod refill;
 mod release;
 mod remarks;
+mod renewal;
 mod route;
 mod session;
 mod snapshot;

@@ -18,7 +18,7 @@ macro_rules! methods {
 /// These answer about leases, clocks, sequences, the catalog's version or the asker's own writes.
 const SHOW_NO_ROWS: &[u16] = methods!(
     Vouch Unlock GiveBack GiveUp AwaitTurn Drain LockBriefly Claimants AreReadersBarred Commit Prepare Decide
-    Acquire Use Renew RenewAll AreLive FindLeases Release ReleaseLocal LockNamed
+    Acquire Use Renew RenewAll RenewSoon AreLive FindLeases Release ReleaseLocal LockNamed
     Now NodeNow Count CountOnce Watch
 );
 

@@ -15,7 +15,7 @@ use crate::job::{After, Need, Progress, Serve, Step};
 use crate::ledger::{LEASE_BYTES, Lease, Outcome};
 use crate::protocol::{
     Acquire, AcquireRow, AreLive, FindLeases, FindNamed, LeaseRef, MAX_ACQUIRE, Once, Release, ReleaseLocal,
-    Released, Renew, RenewAll, Revoke, Use, Used, Wait, role_name,
+    Released, Renew, RenewAll, RenewSoon, Renewed, Revoke, Use, Used, Wait, role_name,
 };
 use crate::record::Entry;
 use crate::saving::Effect;
@@ -338,6 +338,19 @@ impl Serve for Renew {
         }
         let after = if live.len() == self.leases.len() { After::Confirmed } else { After::Settled };
         Ok((live, after))
+    }
+}
+
+impl Serve for RenewSoon {
+    type Answer = Renewed;
+    const RENEWS: bool = true;
+
+    fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Self::Answer, After)> {
+        let (live, after) = self.renew.step(tablet, progress)?;
+        let is_slow =
+            self.bearable.is_some_and(|bearable| tablet.saving.log().confirmation_queue() > bearable);
+        let after = if after == After::Confirmed && is_slow { After::Nothing } else { after };
+        Ok((Renewed { live, is_confirmed: after != After::Nothing }, after))
     }
 }
 

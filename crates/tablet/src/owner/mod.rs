@@ -33,7 +33,7 @@ use tokio::time::Instant;
 use crate::Config;
 use crate::guests;
 use crate::job::{self, Serve};
-use crate::protocol::{self, Op, Refusal, Renew, Request, Response};
+use crate::protocol::{self, Op, Refusal, Renew, RenewSoon, Renewed, Request, Response};
 use crate::tablet::SLICE_BYTES;
 use crate::time::BUSY_TICK;
 use parting::Parting;
@@ -115,12 +115,8 @@ impl Node {
         serve!(Expect StopExpecting LockGaps KeepChanges PlanChanges OutlineLeases Measure AdmitSharers);
         serve!(Sift LockUnchanged NarrowRead);
         serve!(NodeNow FreshRead Changed AwaitTurn Drain LockBriefly BarReaders AreReadersBarred NoteTableLock);
-        let node = Arc::downgrade(self);
-        self.net.serve_encoded::<Request<Renew>>(move |_, arrived| {
-            if let Some(node) = node.upgrade() {
-                node.accept_renewal(arrived.decode());
-            }
-        });
+        self.serve_renewals::<Renew>(|renew| renew, |live| live);
+        self.serve_renewals::<RenewSoon>(|soon| &soon.renew, |live| Renewed { live, is_confirmed: true });
         let node = Arc::downgrade(self);
         self.net.serve(move |_, parting::RenewedSinceStop(id, epoch), responder| {
             responder.reply(&node.upgrade().and_then(|node| node.renewed_since_stop(id, epoch)));
@@ -195,15 +191,25 @@ impl Node {
         }
     }
 
-    fn accept_renewal(&self, call: Option<(Request<Renew>, Answering<Renew>)>) {
-        let Some((request, reply)) = self.admit(call, |_| false) else { return };
-        if let Some(parting) = self.parting(request.tablet, request.epoch)
-            && let Some(live) = parting.renew(&request.op)
-        {
-            return parting
-                .confirm(|has_authority| reply(has_authority.then_some(live).ok_or(Refusal::Moved)));
-        }
-        self.submit(request, reply);
+    /// A tablet that has stopped is asked `question`, and `answer` takes the leases that it has renewed.
+    fn serve_renewals<O: Op + Serve<Answer = <O as Op>::Output>>(
+        self: &Arc<Self>,
+        question: fn(&O) -> &Renew,
+        answer: fn(<Renew as Op>::Output) -> <O as Op>::Output,
+    ) {
+        let node = Arc::downgrade(self);
+        self.net.serve_encoded::<Request<O>>(move |_, arrived| {
+            let Some(node) = node.upgrade() else { return };
+            let Some((request, reply)) = node.admit(arrived.decode(), |_| false) else { return };
+            if let Some(parting) = node.parting(request.tablet, request.epoch)
+                && let Some(live) = parting.renew(question(&request.op))
+            {
+                return parting.confirm(move |has_authority| {
+                    reply(has_authority.then(|| answer(live)).ok_or(Refusal::Moved))
+                });
+            }
+            node.submit(request, reply);
+        });
     }
 
     /// A request with the way to answer it, unless it is passed on or refused at once.

@@ -25,6 +25,7 @@ mod prepares;
 mod ranges;
 mod removal;
 mod scans;
+mod slow_owners;
 mod spreading;
 mod stamps;
 mod strays;
