@@ -1,6 +1,7 @@
 //! Keeps five voters on healthy nodes, spread over zones and machines.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -103,7 +104,13 @@ impl Leader {
             let nodes = maps.borrow().nodes.clone();
             let _ = timeout(REVIEW_EVERY, maps.wait_for(|map| !map.nodes.ptr_eq(&nodes))).await;
             let watched = voters_of(&self.raft).into_iter().chain(full.keys().copied()).collect();
-            self.note_full_disks(&watched, &mut full).await;
+            // A slow leader hands over first, since its questions would queue on its link.
+            let is_set_aside = |map: &Arc<ClusterMap>| map.state(me).is_set_aside();
+            tokio::select! {
+                biased;
+                Ok(_) = maps.wait_for(is_set_aside) => {}
+                _ = self.note_full_disks(&watched, &mut full) => {}
+            }
             let (map, voters, now) = (self.feed.map(), voters_of(&self.raft), Instant::now());
             let Some(own) = map.nodes.get(&me).filter(|own| own.boot == self.host.boot) else { continue };
             let state = |node: &NodeId| map.nodes.get(node).map_or(NodeState::Down, |node| node.state);
