@@ -41,6 +41,8 @@ Beside joins, a link that fell to a fourteenth was taken for dead, came back, go
 
 The first takeover remains, since such a fall looks like a pause until a beat gets through.
 
+A leader that was set aside first asked its voters about their disks, over its own weak link. When verdicts came a sample sooner, its relief took up to 3.2 s. It now hands over at once, in 2.6.
+
 ## In the lab
 
 `leasegrid lab run slow-link --machines 24 --updates 9600`, with a release build of `53bbf7d1` on a 32-core EPYC that ran nothing else. The weak link carried about 2,000 packets a second.

@@ -32,7 +32,9 @@ class Path:
     lost_workers: int = 0
 
     def settings(self):
-        return [own for own in (self.plan, self.lost_workers and f"leasegrid.lost_workers = {self.lost_workers}") if own]
+        return [
+            own for own in (self.plan, self.lost_workers and f"leasegrid.lost_workers = {self.lost_workers}") if own
+        ]
 
 
 def paths_of(statement):
