@@ -39,3 +39,6 @@ and with its 10,000 renewals a second, which weigh far more at these rates than 
 | As before | 324 | 73 | 27 ms |
 | Rounds alone | 78 | 19 | About 7 ms |
 | Rounds and stamps | 92 | 21 | About 7 ms |
+
+With all the changes, `lab run ill-machine --machines 24 --updates 3600 --connections 1440 --size 300000` had a renewal p99 of 34 ms and an update p99 of 148, with its data on a tmpfs. An update usually sent 55 packets there.
+A run on the host's disk, which other programs had been stalling for seconds, failed 11,886 updates and lost leases. It was as bad before any link was capped.
