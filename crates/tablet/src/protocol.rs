@@ -327,7 +327,7 @@ pub struct Lock {
 }
 
 /// A [`Lock`] for a transaction that must fail if a row has been written since its snapshot. It may fail here, with
-/// `SERIALIZATION_FAILURE`, in place of waiting for such a row or being granted it. Its sender must still check the grant.
+/// `SERIALIZATION_FAILURE`, when its turn comes for such a row. Its sender must still check the grant.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LockUnchanged {
     pub lock: Lock,

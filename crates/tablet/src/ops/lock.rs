@@ -214,7 +214,7 @@ impl Serve for Blockers {
 }
 
 impl Tablet {
-    /// Fails a request that is in line for a row which is newer than its `snapshot`, so that the turn passes on at once.
+    /// Fails a request whose turn has come for a row that is newer than its `snapshot`, and passes the turn on at once.
     fn leave_line_if_newer(
         &mut self,
         want: Want,
@@ -226,7 +226,8 @@ impl Tablet {
         // Behind a table lock, its sender may yet take a new snapshot.
         let is_for_row =
             self.table_unlocked <= snapshot && claims().all(|claim| matches!(claim.span, Span::Key(_)));
-        if !matches!(span, Span::Key(_)) || claims().next().is_none() || !is_for_row {
+        let has_turn = claims().any(|claim| claim.holder == Holder::Txn(want.txn) && claim.token.is_none());
+        if !has_turn || !is_for_row {
             return Ok(());
         }
         let page =

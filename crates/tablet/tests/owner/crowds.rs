@@ -252,8 +252,8 @@ async fn waiters_whose_snapshots_lack_a_commit_all_fail_without_being_granted_it
     assert!(line.await.into_iter().all(|waiter| state(waiter) == SqlState::SERIALIZATION_FAILURE));
     let at_once = Lock { wait: Wait::For(Duration::ZERO), ..lock(c.txn(), 0) };
     c.ask(TABLE, 0, at_once).await.unwrap();
-    // Nor does one wait for the next holder.
-    assert_eq!(state(stale().await), SqlState::SERIALIZATION_FAILURE);
+    // As without its snapshot, one waits for the next holder first.
+    assert!(waits(SECOND / 10, stale()).await);
 }
 
 #[tokio::test(start_paused = true)]
