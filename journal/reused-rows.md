@@ -25,3 +25,19 @@ Only the third was built (`optimize/reuse.rs`). It merges aggregates and windows
 | `'s' = 'w'` reached the scans of half of a union's sides, which still had their exchanges | Those sides are dropped |
 
 Not built: choosing a broadcast by the rows that came, and sharing joins that are not `MATERIALIZED`.
+
+## What all of it gained
+
+Release builds, by turns on an idle machine, twice each, as in [the manual](../docs/queries.md#processor-time-against-duckdb). The changes in [operators-on-columns](operators-on-columns.md) are included, and none was timed alone.
+
+| Core-seconds, and times DuckDB's | `6c18444e` | `fcee5e19` |
+|---|---|---|
+| TPC-H, scale 1 | 11.3 and 10.7; 1.8 and 1.9 | 9.8 and 11.0; 1.6 and 1.7 |
+| TPC-DS, scale 0.5 | 46.0 and 44.6; 3.4 and 3.1 | 35.9 and 34.5; 2.4 and 2.3 |
+| Its queries over five times | 12 and 8 | 5 and 5 |
+| Its query 4 | 12.8 and 11.7 times | Under 5 |
+| Its query 72, **which got worse** | 5.4 and 5.5 times | 8.6 and 8.4 |
+
+- Both TPC-DS columns had about 8 core-seconds too much subtracted as idle, so their ratios are low by about 0.55.
+- TPC-H's change is within the noise. Core threads still do up to a third of the work.
+- A run at ten times these scales did not end in the 270 s that it had for loading and querying, and gave no figures. The freight queries were left out by a mistake in the script.
