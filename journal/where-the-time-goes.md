@@ -84,7 +84,7 @@ With segments of 100 KiB and `split-kib` 32, 400 million old rows should have ma
 - It was then taken for dead. Its tablets went to the seven others of its group, some of which stalled in turn: 441 were evicted.
 - Two hundred `INSERT .. SELECT`s then read the same million rows, mostly from three owners, and had sorted a quarter of them after a minute. We gave the machines back.
 
-A node with over twice its due of bytes now hands over 32 tablets at once, as one with twice its requests already did. That has not run on these machines.
+A node with over twice its due of bytes now hands over 32 tablets at once, as one with twice its requests already did. That was [not enough](run-at-full-size.md#what-gave-way).
 
 ## After the changes to joins
 
@@ -105,3 +105,52 @@ Joins were quicker in both pairs, and updates' p99 was a fifth to a third longer
 - **Renewals still miss their 200 ms** in one run of two. We did not trace that here.
 - **Joining in place gains nothing here,** since it needs a worker on each node. With the setting on, the join sent 771 to 775 MB, against 743 to 744 with it off, and took 0.80 and 0.89 s.
 - Thirty-two joins at once, and the history, were not run again.
+
+## On a history, with 50 machines
+
+This is the rehearsal of [the run at full size](run-at-full-size.md), which has the build and what gave way. Fifty nodes and five generators offered 12,500 updates a second, as many for each node as above.
+The history has 600 million rows in 6,600 tablets, 299,000 segments and 112 GB of shards. Each column is one run, on the same machines. No answer was wrong, and no long lease was lost.
+
+| | Loading the history | The job without it | The job on it | With 32 joins and `ADD COLUMN` |
+|---|--:|--:|--:|--:|
+| **Took** | 118 s | p50 58 ms, p99 243 | p50 69 ms, p99 328 | p50 55 ms, p99 2,114 |
+| **The limit** | 37 s | 21 ms | 26 ms | 26 ms |
+| Over the limit | 3.2 times | 2.8 times | 2.7 times | 2.1 times |
+| Two other runs: p50; p99 | | 46; 239 | 47; 160 | |
+| Renewals' p99, ms; and in the other run | | 78; **250** | **261; 216** | **272** |
+| A join, s; and its limit | | 1.9; 0.25 | 8.8; 0.25 | 144 for the first; 8 |
+| *Phases, in s: half done; 90%; the last* | | | | |
+| A node's load has committed | 82; 102; **118** | | | |
+| A join is planned and started | | 0.28; 0.28; 0.29 | 0.34; 0.35; 0.37 | 21; 21; 26 |
+| Its first large side is scanned and sent | | 0.48; 0.55; **0.85** | 1.9; 2.9; **3.7** | 90; 122; 124 |
+| That side is sent again | | | 3.7; 3.8; 4.0 | |
+| Its second side is scanned and sent | | 1.17; 1.35; **1.65** | 6.2; 6.4; 6.5 | 95; 124; 131 |
+| Joined | | 1.72; 1.72; 1.73 | 6.6; 6.6; 6.6 | 138; 138; 138 |
+| *Stages, in ms: p50; p99* | | | | |
+| Gateway to owner and back, a write | | 15; 72 | 18; 120 | 18; 120 |
+| Of that, at the owner | | 8.9; 51 | 11; 85 | 11; 85 |
+| Of that, the save | | 7.5; 36 | 8.9; 51 | 8.9; 51 |
+| One store's append | | 3.8; 21 | 4.5; 30 | 4.5; 25 |
+| One store's confirmation | | 2.2; 15 | 2.7; 25 | 2.7; 21 |
+| Gateway to owner and back, a renewal | | 13; 43 | 15; 85 | 15; 85 |
+| *A machine's four cores, in %* | | | | |
+| Computing: the node | 48 | 19 | 20 | 25 |
+| Sending: the tunnel and the kernel | 18 | 27 | 26 | 29 |
+| Withheld by the host | 6 | 14 | 16 | 11 |
+| Idle, waiting for other machines | 28 | 40 | 38 | 36 |
+| The disk is busy, % of the time | 34 | 27 | 27 | 24 |
+| Packets; MB sent a second | 5,100; 31 | 12,600; 6 | 12,900; 9 | 13,800; 15 |
+
+Phases are medians of five joins without the history, and of one each with it. The load's are known to 5 s, and its cores are those of its first minute, before most had committed.
+
+**The limits** are counted as above: seven confirmations and 1.5 appends for an update, and 60 MB/s into each machine for the load's 112 GB and a join's 0.75. The floor had a p50 of 37 to 45 ms here, and a p99 of 104 to 114.
+
+**Why the last were last.**
+
+- **Updates:** a starved host, as before. In each of the two short runs, the machine that lost 52 or 58% of its time answered half of the slowest 1% of owners' reads. It was also most often the last to send one of a join's sides.
+  The history's own cost is lost in that: its two runs lie on either side of those without it.
+- **The load:** each node makes an equal share, and the slowest took twice as long as the quickest. We did not find out why. At most four loads were committing at once, so their turns cost little.
+- **A join on the history** had a worse plan, and reads some 25,000 small files in place of about 3,000. The run cannot tell those two apart.
+- **With 32 joins,** machines still waited for a third of the time. Their links had 15 to 26 MB queued behind a [budget](../docs/transport.md) of 0.3 MB in flight, and sent 15 MB a second.
+  Joins began again 37 times: 22 for a slow node, and 15 because an owner no longer had the rows that they were planned on. One node was taken for dead for under a second.
+  Updates' p99 was 1 to 4 s for the first 11 s, in which all joins began and the column was added, and 95 to 760 ms in later seconds. Fifty tries failed with `40001` or `55P03`, but no update did.
