@@ -41,3 +41,16 @@ Release builds, by turns on an idle machine, twice each, as in [the manual](../d
 - Both TPC-DS columns had about 8 core-seconds too much subtracted as idle, so their ratios are low by about 0.55.
 - TPC-H's change is within the noise. Core threads still do up to a third of the work.
 - A run at ten times these scales did not end in the 270 s that it had for loading and querying, and gave no figures. The freight queries were left out by a mistake in the script.
+
+### Why query 72 got worse
+
+From `EXPLAIN ANALYZE` at scale 0.5, on 8 nodes. It joins sales to one year of the calendar, that to a second copy of the calendar by week, and that to the inventory.
+
+| | 0.5.0 | With the calendar's estimate |
+|---|---|---|
+| Joined to that year first | Sales | The second calendar, and then the inventory |
+| Most rows out of a join | 30,695 | 3,285,000, where 90,323 were expected |
+| Shuffled | 60 MB | 135 MB |
+
+The new estimate needs a filter on the calendar's own scan. The second copy has none: a join narrows it. So the inventory's days are still taken to spread over 200 years, and its join
+is expected 36 times too small. Before, sales had the same error, and the two cancelled. A cure must carry the passing keys' span through a join. It has not been tried.
