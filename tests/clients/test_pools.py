@@ -195,6 +195,20 @@ def test_one_statement_uses_a_token(write, rows, fast_paths, db, table):
     assert db.execute(f"SELECT n FROM {table}").fetchall() == rows
 
 
+@pytest.mark.parametrize("level", ["READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"])
+def test_a_statement_with_two_writes_does_not_wait_for_its_own_token(level, db, table):
+    db.execute(f"CREATE TABLE {table}_log (id int PRIMARY KEY, n int); INSERT INTO {table}_log VALUES (1, 0)")
+    db.execute(f"SET default_transaction_isolation = '{level}'; SET lock_timeout = '60s'")
+    name = f"'{table}', ROW(%s, %s)"
+    [token] = db.execute(f"SELECT lease_acquire({name}, ttl => '1h', attach => false)", KEY).fetchone()
+    sql = f"""WITH held AS (SELECT lease_use({name}, %s)), logged AS (UPDATE {table}_log SET n = n + 1 WHERE id = 1)
+        UPDATE {table} SET n = n + 1 FROM held WHERE {ROW}"""
+    assert db.execute(sql, [*KEY, token]).rowcount == 1
+    db.execute(f"SELECT lease_release({name}, %s)", [*KEY, token])
+    assert state_of(db.execute, sql, [*KEY, token]) == "55L01"
+    assert db.execute(f"SELECT n FROM {table} UNION ALL SELECT n FROM {table}_log").fetchall() == [(1,), (1,)]
+
+
 def test_a_role_can_default_to_detached_leases(url, db, table):
     db.execute(f"CREATE USER {table} PASSWORD 'p'; GRANT ALL ON {table} TO {table}")
     db.execute(f"ALTER ROLE {table} SET leasegrid.attach_leases = off")

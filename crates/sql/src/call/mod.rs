@@ -151,6 +151,10 @@ pub fn only_reads(expr: &Expr) -> bool {
     Effect::of(expr, &of_call) == Effect::None
 }
 
+pub fn uses_lease(expr: &Expr) -> bool {
+    expr.any(&mut |part| matches!(part.kind, Kind::External(id) if signature::call_numbered(id) == Some(Call::Use)))
+}
+
 pub fn is_routine(expr: &Expr) -> bool {
     matches!(expr.kind, Kind::External(id) if signature::call_numbered(id) == Some(Call::Routine))
 }

@@ -359,6 +359,11 @@ impl Program {
 }
 
 impl Body {
+    /// It reads at a snapshot, locks or writes.
+    pub fn leaves_a_trace(&self) -> bool {
+        self.source().needs_snapshot() || self.source().lock().is_some() || self.writing().is_some()
+    }
+
     pub fn source(&self) -> &Pipeline {
         match self {
             Body::Select(pipeline) => pipeline,

@@ -221,10 +221,7 @@ impl Executor<'_> {
         execution: &Execution,
     ) -> Result<Option<Arc<Seen>>> {
         // What a later body reads must not depend on what an earlier one read, wrote or waited for.
-        let leaves_a_trace = |body: &&Body| {
-            body.source().needs_snapshot() || body.source().lock().is_some() || body.writing().is_some()
-        };
-        let mut later = bodies.iter().skip_while(|body| !leaves_a_trace(body)).skip(1);
+        let mut later = bodies.iter().skip_while(|body| !body.leaves_a_trace()).skip(1);
         // Nor may a later grant bring rows that are newer than those which an earlier body has read without leases.
         // A lock of several rows may stop early, and then finds them at a snapshot too.
         let is_unleased = |body: &&Body| {

@@ -176,6 +176,13 @@ impl Executor<'_> {
         self.check_shown(before, execution).await.map(|()| written)
     }
 
+    /// A SERIALIZABLE view leases what the later bodies read, and would wait for the very lease that `body` is about to use.
+    fn precedes_view(&self, body: &Body) -> bool {
+        self.session.transaction.isolation() == Isolation::Serializable
+            && !body.leaves_a_trace()
+            && body.exprs().into_iter().any(call::uses_lease)
+    }
+
     async fn run_stages(&mut self, program: &Program, execution: &mut Execution) -> Result<Output> {
         let unreached = &match &program.dry_run {
             Some(dry_run) => Box::pin(self.unreached_stages(program, dry_run, execution)).await?,
@@ -200,7 +207,7 @@ impl Executor<'_> {
             program.writes_ahead == 0 && stages.iter().any(|own| own.body.writing().is_some());
         let unwritten = has_returning.then(|| self.session.txn.all_writes());
         for (place, Stage { body, result }) in stages.into_iter().enumerate() {
-            if execution.seen.is_none() && !program.writes_its_claim() {
+            if execution.seen.is_none() && !program.writes_its_claim() && !self.precedes_view(body) {
                 execution.seen = self.shared_view(&bodies[place..], &unstaged).await?;
             }
             self.view_before_grants(program, place, &unstaged, execution).await?;
