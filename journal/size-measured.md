@@ -26,7 +26,13 @@ The load's check is that of `load_checks_in_the_square_of_its_files.py` with 1,2
 ## 20,000 tablets
 
 The run for those failed in its load. It had 200 nodes, 3.1 million rows, and `-- --threads 2 --memory-mib 512 --row-cache-mib 16 --split-kib 1 --segment-kib 64`, and an `INSERT .. SELECT` got `53200`.
-On 16 nodes the same statement had grown its gateway by 462 MiB, so that budget was too close. It was not tried again. The large run had 125 tablets on each owner, as 40 TB have 100, but its gateway had a twentieth of the parts to build for a migration.
+It was not tried again, and the error's text was not kept. The likely cause is the limit of the whole process, which is 656 MiB for each of 200 nodes on 128 GiB.
+
+The same loads were then watched on 16 nodes, in a quick build, up to 5,947 tablets. A gateway's clients never held over 40 MiB, nor did they on 8 or 32 nodes. But at these settings one load brings over 1,000 tablets' worth to one tablet,
+and tablets split where they are. While the count went from 1,887 to 3,154, one loader's node grew to 687 MiB, and fell back to 259 within 25 s. Near its limit a node refuses its sessions, whatever the budget.
+Later loads raised no node above 314 MiB, so the peak does not follow the cluster's tablets. What fills it was not traced. Next time, keep the loaders' nodes further from their limit, or make each load smaller.
+
+The large run had 125 tablets on each owner, as 40 TB have 100, but its gateway had a twentieth of the parts to build for a migration.
 
 ## A REPEATABLE READ block
 
