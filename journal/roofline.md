@@ -270,3 +270,11 @@ A check before the builds found the host quiet, and we wrongly took that to last
 - **Such a host halves the peak,** far more than the fifth that we saw before. It took little from `first-version`, which uses only nine cores, so the plain build's ratio to that fell from 4.6 to 2.1 and 2.4.
 - **The rate was chosen too low.** The rule was the highest with p99 under 46 ms for 10 s, and 47,000 had 49. The host was already taking a little, and the quiet run had room to spare at 50,000.
   Three minutes at 50,000 and above, with the host checked before each, are the next thing to time.
+
+## 0.6.0
+
+A plain build takes 327 to 380 µs an update and peaks at 53,000 to 62,000 a second, [on 3 million rows](../docs/performance.md#a-later-build-on-fewer-rows). That is where it was.
+At 50,000 a second everything but joins takes 26 of 32 cores, and joins would need 6.8 more. At 40,000, nine of 24 are calls to send and receive.
+[The ceiling](the-ceiling-of-joins.md) has the profiles, and bounds the changes that were left at about two cores together.
+
+On a quiet host at 50,000, the median second's p99 is 49 to 58 ms. So the miss is in every second, and not only in a backlog. Single seconds reached 189 ms, and we did not trace them.
