@@ -25,7 +25,7 @@ On the second, **600 million rows loaded in 118 s,** and the job ran on them. [I
 | A node wrote 10 to 15 segments a second, whether of 128 KiB or 1,400, and was idle for 60% of the time. Each of its three tasks took 200 to 300 ms for one, mostly in waiting for six stores | `load-tasks` 24 | From 2 million rows a second to 8.4, but on better hosts too |
 | The job's audit, `WHERE version > 0`, read all the history: over 39 s for 30 million rows | Bounds leave a strict comparison's constant out | A whole run on 600 million takes 41 s, and 29 without them |
 | A join of some 100,000 files took 12 s. We suspected the dealer, which planned 256 parts a round for 50 sites | A round has a deal for each site | Not timed alone. Of a quarter as many files, a join took 2.3 s, with other hosts and another plan |
-| The join expected 135,000 of its 10.6 million shipments, since its sample had none of them. It sent 1.8 GB in place of 0.75 | None yet. If no sampled row passes, and bounds leave under a sixteenth of the rows, `Estimator::scan` should expect all of those | |
+| The join expected 135,000 of its 10.6 million shipments, since its sample had none of them. It sent 1.8 GB in place of 0.75 | [All admitted rows are then expected](bugs/recent_rows_are_underestimated.md) | Not run on many machines |
 
 `load-tasks` is a setting, since only a stand-in's small segments need it. Three tasks with full segments [loaded 43 MB/s a node](../docs/scaling.md#how-fast-does-data-move), and more would take memory.
 

@@ -23,7 +23,7 @@ use crate::statement::{Located, Statement};
 
 const SAMPLE_ROWS: u64 = 2048;
 /// Each is read whole, and values cluster by part, so this weighs the cost against the spread.
-const SAMPLED_PARTS: u64 = 16;
+pub const SAMPLED_PARTS: u64 = 16;
 const LIFETIME: Duration = Duration::from_secs(300);
 /// A plan without a sample is better than waiting longer for one.
 const PATIENCE: Duration = Duration::from_secs(2);

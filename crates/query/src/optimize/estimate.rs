@@ -14,6 +14,7 @@ use crate::batch::Batch;
 use crate::eval::Evaluator;
 use crate::hash::Keys;
 use crate::plan::{Column, Homes, Id, Ids, JoinKind, Op, Plan, Scan, expr};
+use crate::sample::SAMPLED_PARTS;
 
 /// One worker of 64 should have 1.6% of the rows, so a key with this share triples its work.
 const HOT_SHARE: f64 = 0.03;
@@ -236,7 +237,9 @@ impl Estimator {
                     numbers(sample.select(&[key]))?.into_iter().map(|own| (own, passes.contains(&own)));
                 self.domains.get_mut(&columns[key].id)?.sampled = sampled.collect();
             }
-            Some(share(passing.rows, sample.rows))
+            // A sample comes from a few parts, and may have missed all the files that bounds leave, as it does today's among years.
+            let has_missed = passing.rows == 0 && *read * (SAMPLED_PARTS as f64) < *rows;
+            Some(if has_missed { 1.0 } else { share(passing.rows, sample.rows) })
         });
         read.min(rows * passing.unwrap_or_else(|| guess(&scan.filter)))
     }
