@@ -64,6 +64,6 @@ That is about 21 minutes. One run's p99 can be twice the next one's, so the rati
 
 **Sizes.** A row has 310 bytes of values and 183 of shards, so 5.4 billion make 1 TB. There is a segment for about each `segment-kib` × 2.9 rows, and the table gets
 √(bytes of values × nodes ÷ (0.4 × `split-kib` × 1,024)) tablets. The settings above should give 1.2 million and 21,000. A history that fails leaves tables that `--reuse` refuses, and nothing commits before a node has made all its rows.
-So judge its speed in the first 30 s.
+So judge its speed in the first 30 s. It fails if a node of `--url` dies, since each runs a statement.
 
 Commit `bcb1e00f` has the probes as a patch, and `probes/table.py`, which makes the table from the results.
