@@ -120,5 +120,7 @@ def test_what_triggers_lack_is_refused(cluster):
             "CREATE CONSTRAINT TRIGGER a AFTER INSERT ON t FROM log FOR EACH ROW EXECUTE FUNCTION note()",
             "CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM array_upper(TG_ARGV, 1); END'",
             "CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM TG_ARGV[1:2]; END'",
+            """CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE a text[] := '{id}'; BEGIN
+                IF TG_NARGS > 0 THEN a := TG_ARGV; END IF; PERFORM a[1]; END $$""",
         ]:
             assert answer(db, sql) == b"0A000", sql

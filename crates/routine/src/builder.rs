@@ -8,6 +8,7 @@ use lg_syntax::ast::{self, Command, Walk};
 use lg_types::{Error, Result, SqlState, error};
 
 use crate::code::{Code, Label, Slot, Source, Sql, Step, Variable};
+use crate::trigger_arguments::TriggerArguments;
 
 /// A trigger gives its function these in place of arguments.
 #[rustfmt::skip]
@@ -26,6 +27,7 @@ pub struct Builder {
     /// The slots of `$1` and so on.
     numbered: Vec<Slot>,
     statements: usize,
+    pub trigger_arguments: TriggerArguments,
 }
 
 #[derive(Default)]
@@ -60,37 +62,6 @@ impl ast::Visitor for Mentions {
     }
 }
 
-/// `TG_ARGV` counts from 0, and no array here does. So its subscripts are shifted, and what would show its bounds is refused.
-fn counting_arguments_from_zero(text: &str) -> Result<String> {
-    const SHOW_BOUNDS: [&str; 6] = [
-        "array_lower",
-        "array_upper",
-        "array_dims",
-        "array_position",
-        "array_positions",
-        "generate_subscripts",
-    ];
-    let folded = text.to_ascii_lowercase();
-    let (words, ends): (Vec<_>, Vec<_>) =
-        lg_syntax::tokens(&folded).map(|token| (&folded[token.start..token.end], token.end)).unzip();
-    let mut shifted = text.to_owned();
-    for at in (0..words.len()).rev() {
-        match words[at..] {
-            ["tg_argv", "[", ref rest @ ..]
-                if rest.iter().take_while(|own| **own != "]").all(|own| *own != ":") =>
-            {
-                shifted.insert_str(ends[at + 1], "1 + ")
-            }
-            ["tg_argv", "[", ..] => return Err(Error::unsupported("a slice of TG_ARGV")),
-            [function, "(", "tg_argv", "," | ")", ..] if SHOW_BOUNDS.contains(&function) => {
-                return Err(Error::unsupported(format_args!("{function} of TG_ARGV")));
-            }
-            _ => {}
-        }
-    }
-    Ok(shifted)
-}
-
 pub fn parts_of(name: &ast::Name) -> Vec<String> {
     name.qualifier.iter().chain([&name.name]).cloned().collect()
 }
@@ -105,6 +76,7 @@ impl Builder {
             returns_nothing: true,
             numbered: Vec::new(),
             statements: 0,
+            trigger_arguments: TriggerArguments::default(),
         }
     }
 
@@ -127,6 +99,7 @@ impl Builder {
         }
         if routine.returns == Declared::Trigger {
             OF_TRIGGERS.into_iter().for_each(|name| _ = builder.declare(name));
+            builder.trigger_arguments = TriggerArguments::held_in(builder.code.variables.len() - 1);
         }
         builder.code.parameters = builder.code.variables.len();
         builder.code.found = builder.declare(if is_sql { "" } else { "found" });
@@ -198,8 +171,7 @@ impl Builder {
     }
 
     pub fn statement(&mut self, text: String) -> Result<Sql> {
-        let is_trigger = self.find(&["tg_argv".into()]).is_some_and(|own| own.slot < self.code.parameters);
-        let text = if is_trigger { counting_arguments_from_zero(&text)? } else { text };
+        let text = self.trigger_arguments.counted_from_zero(text, |parts| self.find(parts))?;
         let mut mentions = Mentions::default();
         match lg_syntax::parse(&text) {
             Ok(Command::Data(data) | Command::Call(data) | Command::Explain { data, .. }) => {

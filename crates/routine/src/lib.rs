@@ -12,6 +12,7 @@ mod machine;
 mod plpgsql;
 mod raise;
 mod run;
+mod trigger_arguments;
 mod variable;
 
 use lg_catalog::{Language, Precedence, Routine};

@@ -139,6 +139,10 @@ impl Parser<'_> {
         }
         let slot = self.out.declare(&name);
         self.out.code.variables[slot] = Variable { name, is_constant, not_null };
+        if let Some(value) = &default {
+            self.out.trigger_arguments.note_write(slot);
+            self.out.trigger_arguments.note_value(slot, value);
+        }
         self.out.push(Step::Declare { slot, ty, is_array, default });
         self.expect(";")
     }

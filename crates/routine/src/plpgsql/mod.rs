@@ -177,7 +177,10 @@ impl<'a> Parser<'a> {
                 lg_types::SqlState(*b"22005"),
                 format!("variable \"{}\" is declared CONSTANT", self.since(first)),
             )),
-            Some(own) => Ok(own),
+            Some(own) => {
+                self.out.trigger_arguments.note_write(own.slot);
+                Ok(own)
+            }
         }
     }
 

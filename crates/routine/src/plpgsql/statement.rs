@@ -55,7 +55,11 @@ impl Parser<'_> {
             return self.refuse("assigning to a slice, or to a part of an element");
         }
         self.eat_any(&[":=", "="]).ok_or_else(|| self.unexpected())?;
-        Ok(Step::Assign { target, index, value: self.expression_until(&[";"])? })
+        let value = self.expression_until(&[";"])?;
+        if target.field.is_none() {
+            self.out.trigger_arguments.note_value(target.slot, &value);
+        }
+        Ok(Step::Assign { target, index, value })
     }
 
     fn destination(&mut self) -> Result<Option<Destination>> {
