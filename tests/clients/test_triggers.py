@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
+import pytest
 from test_foreign_keys import answer
 from test_routines import assert_dumps_and_backups_carry
 from twins import assert_alike, connect, in_database, new_database, scripts
@@ -124,3 +125,12 @@ def test_what_triggers_lack_is_refused(cluster):
                 IF TG_NARGS > 0 THEN a := TG_ARGV; END IF; PERFORM a[1]; END $$""",
         ]:
             assert answer(db, sql) == b"0A000", sql
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no array has a lower bound (docs/known-issues.md)")
+def test_arguments_that_a_trigger_passes_on_count_from_zero(url, postgres_url):
+    script = """CREATE TABLE t (v text); CREATE FUNCTION g(a text[]) RETURNS text LANGUAGE sql AS 'SELECT a[0]';
+        CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.v := g(TG_ARGV); RETURN NEW; END';
+        CREATE TRIGGER f BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION f('x')
+        ¦ INSERT INTO t VALUES ('') RETURNING v"""
+    assert_alike(script, url, postgres_url)
