@@ -38,6 +38,14 @@ PostgreSQL 16 and later ask a publisher for `(pg_get_publication_tables(VARIADIC
 
 Debezium resumes inside a transaction by the position of its last change. With the commit's time on every change, it would skip the rest of a transaction after a restart. So changes count up from about a second before their commit.
 
-## Not built
+## A table that leaves
 
-A dropped table's unsent changes are lost, since its shapes go with its entry. Keeping them needs a list of departed tables in each publication.
+Its shapes and changes go with its entry, and a stream knows only the present publications. At first the client got a warning, which is still a loss.
+
+| Option | Why not |
+|---|---|
+| Keep departed tables in each publication, and send their changes | It is PostgreSQL's behaviour, but needs their storage, shapes and operations by time, and a limit for them |
+| Stop the slot with an error | An insert just before a `DROP` would cost a healthy subscriber its whole copy |
+| **The commit waits for the slots, or is refused** | Chosen. It needs no new format, and loses nothing. But an abandoned slot stands in the way until it is dropped |
+
+The commit holds the table, and looks for one change after each slot's position. A new slot saves its row before it takes its snapshot, so a commit that misses the row has only changes that the snapshot has.

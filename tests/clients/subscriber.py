@@ -73,8 +73,7 @@ class Stream:
 
     def __init__(self, url, slot, publication, start="0/0"):
         self.db, self.tables, self.reached = psycopg.connect(url, replication="database", autocommit=True), {}, 0
-        self.pg, self.warnings = self.db.pgconn, []
-        self.db.add_notice_handler(lambda notice: self.warnings.append(notice.message_primary))
+        self.pg, self.slot = self.db.pgconn, slot
         self.pg.nonblocking = 0
         options = f"proto_version '1', publication_names '{publication}'"
         self.check(self.pg.exec_(f"START_REPLICATION SLOT {slot} LOGICAL {start} ({options})".encode()))
@@ -83,7 +82,7 @@ class Stream:
         return self
 
     def __exit__(self, *failure):
-        """Its slot is saved and free afterwards."""
+        """Its slot is free afterwards."""
         if self.pg.transaction_status == pq.TransactionStatus.ACTIVE:
             self.pg.put_copy_end()
             while self.pg.get_copy_data(0)[0] > 0:
@@ -105,9 +104,15 @@ class Stream:
             self.check(self.pg.get_result())
         return bytes(found[1])
 
-    def confirm(self):
-        self.pg.put_copy_data(struct.pack(">cQQQQ?", b"r", *[self.reached] * 3, 0, False))
-        self.pg.flush()
+    def confirm(self, db):
+        """Waits until the slot has saved that, since a stream that ends gives up on a slow save."""
+
+        def is_saved():
+            self.pg.put_copy_data(struct.pack(">cQQQQ?", b"r", *[self.reached] * 3, 0, False))
+            self.pg.flush()
+            return confirmed(db, self.slot) >= self.reached
+
+        until(is_saved, "the slot does not move on")
 
     def read(self, db):
         """The transactions up to the present, each as a list of its changes in words."""

@@ -3,6 +3,7 @@
 import json
 import threading
 from contextlib import suppress
+from functools import partial
 
 import psycopg
 import pytest
@@ -45,7 +46,7 @@ def sent(url, db, publication="p"):
     """What the slot has, which it then passes."""
     with Stream(url, "s", publication) as stream:
         transactions = stream.read(db)
-        stream.confirm()
+        stream.confirm(db)
     return transactions
 
 
@@ -118,12 +119,56 @@ def test_a_table_is_sent_from_the_moment_that_it_joins(url, db, is_connected):
     with named, every:
         assert named.read(db) == [["I b 2 2"], ["I a 4"]]
         assert every.read(db) == [["I b 1"], ["I b 2 2"], ["I c 3"], ["I a 4", "I c 4"]]
-        named.confirm()
+        named.confirm(db)
+        every.confirm(db)
     db.execute("DROP TABLE a; ALTER PUBLICATION p SET (publish = 'delete')")
     db.execute("INSERT INTO b VALUES (5); DELETE FROM b WHERE id = 1")
-    with Stream(url, "s", "p") as stream:
-        assert stream.read(db) == [["D b 1 -"]]
-        assert ["was dropped" in warning for warning in stream.warnings] == [True]
+    assert sent(url, db) == [["D b 1 -"]]
+
+
+@pytest.mark.parametrize(
+    "leave",
+    [
+        "DROP TABLE own.t",
+        "DROP SCHEMA own CASCADE",
+        "ALTER PUBLICATION p DROP TABLE own.t",
+        "ALTER PUBLICATION p SET TABLE idle; ALTER PUBLICATION p ADD TABLE own.t",
+        "ALTER PUBLICATION p SET (publish = 'delete')",
+        "DROP PUBLICATION p; CREATE PUBLICATION p",
+    ],
+)
+def test_a_table_cannot_leave_with_unsent_changes(url, db, leave):
+    tables = "CREATE SCHEMA own; CREATE TABLE own.t (id int PRIMARY KEY); CREATE TABLE idle (); CREATE TABLE quiet ()"
+    publish(db, f"{tables}; CREATE TABLE foreign_to_it (); CREATE PUBLICATION q FOR TABLE foreign_to_it", "TABLE idle")
+    db.execute("ALTER PUBLICATION p ADD TABLE own.t, quiet")
+    for change, expected in ("INSERT INTO own.t VALUES (1)", "I t 1"), ("TRUNCATE own.t", "T t"):
+        db.execute(change)
+        with pytest.raises(errors.ObjectInUse, match='slot "s" has yet to deliver changes of table "t"'):
+            db.execute(leave)
+        assert sent(url, db) == [[expected]]
+    db.execute("INSERT INTO idle DEFAULT VALUES; INSERT INTO foreign_to_it DEFAULT VALUES")
+    db.execute("DROP TABLE quiet, foreign_to_it")
+    assert sent(url, db) == [["I idle"]]
+    db.execute(leave)
+    assert sent(url, db) == []
+
+
+def test_a_table_that_leaves_waits_for_a_subscriber(url, db, copy):
+    tables = [f"t{number}" for number in range(3)]
+    for side in db, copy:
+        side.execute(";".join(f"CREATE TABLE {table} (id int PRIMARY KEY)" for table in tables))
+    db.execute("CREATE PUBLICATION p FOR ALL TABLES")
+
+    def is_dropped(table):
+        # It is refused if the subscriber is away or starved.
+        with suppress(errors.ObjectInUse):
+            return db.execute(f"DROP TABLE {table}")
+
+    with subscription(copy, [url], "s", "p", "WITH (copy_data = false)"):
+        for table in tables:
+            db.execute(f"INSERT INTO {table} VALUES (1)")
+            until(partial(is_dropped, table), "the table cannot be dropped")
+            assert copy.execute(f"TABLE {table}").fetchall() == [(1,)]
 
 
 def test_a_slot_says_when_it_has_fallen_too_far_behind(url, db):
@@ -133,7 +178,10 @@ def test_a_slot_says_when_it_has_fallen_too_far_behind(url, db):
     until(lambda: one(db, status) == "unreserved", "the slot does not age")
     # This forgets the shapes that have expired.
     until(lambda: db.execute("TRUNCATE t") and is_lost(url, db), "the slot never fails")
-    assert (one(db, status), confirmed(db, "s")) == ("lost", before)
+    until(lambda: is_lost(url, db) and one(db, status) == "lost", "the slot is not shown as lost")
+    assert confirmed(db, "s") == before
+    with pytest.raises(errors.ObjectInUse):
+        db.execute("DROP TABLE t")
 
 
 def is_lost(url, db):
@@ -198,6 +246,17 @@ def test_a_dump_has_publications_and_no_option_that_postgresql_lacks(url, db, co
         obj_description(p.oid, 'pg_publication')
         FROM pg_publication p JOIN pg_publication_tables USING (pubname) ORDER BY 1"""
     assert len(expected := db.execute(shown).fetchall()) == 2 and copy.execute(shown).fetchall() == expected
+
+
+def test_pg_recvlogical_reads_a_slot(url, db):
+    program = PG_BIN / "pg_recvlogical", "--dbname", url, "--slot", "s"
+    db.execute("CREATE TABLE t (word text PRIMARY KEY); CREATE PUBLICATION p FOR TABLE t")
+    db.execute("INSERT INTO t VALUES ('earlier')")
+    run(*program, "--create-slot", "--plugin", "pgoutput")
+    db.execute("INSERT INTO t VALUES ('later')")
+    options = "--option", "proto_version=1", "--option", "publication_names=p", "--file", "-"
+    got = run(*program, "--start", "--endpos", one(db, "SELECT pg_current_wal_lsn()"), *options, errors="replace")
+    assert "later" in got and "earlier" not in got
 
 
 TYPES = """CREATE TYPE mood AS ENUM ('low', 'high');

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lg_catalog::{ADMIN, Oid};
+use lg_catalog::{ADMIN, Joined, Oid};
 use lg_txn::{Gateway, Reading};
 use lg_types::{KeyRange, Result, Span, Timestamp, error};
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,13 @@ pub struct Shapes {
     pub version: u64,
     /// By table, the `since` of its shape at that time.
     pub tables: BTreeMap<Oid, u32>,
+}
+
+impl Shapes {
+    /// Names the shape in which a table's changes go on. `None` if it was published by then, but not read.
+    pub fn since(&self, table: Oid, joined: Joined) -> Option<u32> {
+        if joined.version > self.version { Some(joined.since) } else { self.tables.get(&table).copied() }
+    }
 }
 
 impl Slot {

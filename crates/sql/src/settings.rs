@@ -48,6 +48,8 @@ const KNOWN: &[(&str, &str, Rule)] = &[
     ("check_function_bodies", "on", Rule::Hint),
     ("client_encoding", "UTF8", Rule::Fixed(&["utf-8", "'utf-8'", "unicode", "sql_ascii"])),
     ("client_min_messages", "notice", Rule::Acts),
+    // pg_recvlogical gives its files this mode.
+    ("data_directory_mode", "0700", Rule::ReadOnly),
     ("DateStyle", "ISO, MDY", Rule::Acts),
     ("default_table_access_method", "heap", Rule::Fixed(&[])),
     ("default_tablespace", "", Rule::Fixed(&[])),

@@ -69,7 +69,14 @@ impl Editor<'_> {
         let (oid, members) = (publication.oid, self.members(&publication));
         match change {
             PublicationChange::SetOptions(options) => {
-                set_options(&mut publication, options).map(|()| self.catalog.put(publication))
+                set_options(&mut publication, options)?;
+                self.catalog.put(publication);
+                // No write may come between the slots' last old change and the commit.
+                for name in &members {
+                    let table = self.lease_table(name).await?;
+                    self.put_table(&table);
+                }
+                Ok(())
             }
             _ if publication.has_all_tables => {
                 Err(error!(NOT_IN_PREREQUISITE_STATE, "publication \"{name}\" is defined as FOR ALL TABLES"))

@@ -1,8 +1,10 @@
 //! Logical replication to PostgreSQL's subscribers (docs/replication.md, journal/replication.md).
 //!
 //! `slot` makes and drops slots, and saves what their clients confirm. `stream` merges tables' changes into transactions,
-//! and `source` orders those of one table. `connection/replication.rs` talks to the client.
+//! and `source` orders those of one table. `leaving` holds a table back for its slots.
+//! `connection/replication.rs` talks to the client.
 
+mod leaving;
 mod slot;
 mod source;
 mod stream;
@@ -11,6 +13,7 @@ use lg_catalog::Catalog;
 use lg_rows::Position;
 use lg_types::{PgLsn, Result, error};
 
+pub use self::leaving::await_slots;
 pub use self::slot::{Exported, Progress, SLOTS, slots};
 pub use self::stream::{Piece, Stream};
 use crate::server::Node;

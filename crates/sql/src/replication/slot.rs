@@ -85,6 +85,41 @@ impl Session {
             }
             _ => {}
         }
+        // A table that leaves waits only for the slots that it sees, so the row must be older than the snapshot.
+        let (first, _) = self.slot_from_now(name, SnapshotUse::Nothing).await?;
+        let (gateway, created) = (self.node.gateway.clone(), first.created);
+        Slot::update(&gateway, name, |old| match old {
+            Some(_) => Err(error!(DUPLICATE_OBJECT, "replication slot \"{name}\" already exists")),
+            None => Ok(Some(first)),
+        })
+        .await?;
+        let begun = self.begin_slot(name, created, snapshot).await;
+        if begun.is_err() {
+            Slot::update(&gateway, name, |old| Ok(old.filter(|own| own.created != created))).await?;
+        }
+        begun
+    }
+
+    /// Moves a new slot on to its snapshot.
+    async fn begin_slot(
+        &mut self,
+        name: &str,
+        created: Timestamp,
+        snapshot: SnapshotUse,
+    ) -> Result<(PgLsn, Option<Exported>)> {
+        let (slot, txn) = self.slot_from_now(name, snapshot).await?;
+        let (begins, at) = (PgLsn(slot.confirmed), Arc::new(slot.created));
+        let exported = (snapshot != SnapshotUse::Nothing)
+            .then(|| Exported { name: self.offer_snapshot(&at), _holders: (txn, at) });
+        if let Some(exported) = exported.as_ref().filter(|_| snapshot == SnapshotUse::Use) {
+            self.import_snapshot(&exported.name).await?;
+        }
+        Progress::save(&self.node, Slot { created, ..slot }, None).await?;
+        Ok((begins, exported.filter(|_| snapshot == SnapshotUse::Export)))
+    }
+
+    /// With the transaction that holds its snapshot.
+    async fn slot_from_now(&mut self, name: &str, snapshot: SnapshotUse) -> Result<(Slot, lg_txn::Session)> {
         let mut txn = self.node.gateway.session(crate::ADMIN);
         txn.set_isolation(Isolation::RepeatableRead);
         let at = match snapshot {
@@ -105,18 +140,7 @@ impl Session {
             reader: None,
             is_lost: false,
         };
-        let (begins, at) = (PgLsn(slot.confirmed), Arc::new(at));
-        let exported = (snapshot != SnapshotUse::Nothing)
-            .then(|| Exported { name: self.offer_snapshot(&at), _holders: (txn, at) });
-        if let Some(exported) = exported.as_ref().filter(|_| snapshot == SnapshotUse::Use) {
-            self.import_snapshot(&exported.name).await?;
-        }
-        Slot::update(&self.node.gateway, name, |old| match old {
-            Some(_) => Err(error!(DUPLICATE_OBJECT, "replication slot \"{name}\" already exists")),
-            None => Ok(Some(slot)),
-        })
-        .await?;
-        Ok((begins, exported.filter(|_| snapshot == SnapshotUse::Export)))
+        Ok((slot, txn))
     }
 
     pub async fn drop_slot(&mut self, name: &str, waits: bool) -> Result<()> {
@@ -202,10 +226,15 @@ impl Progress {
     }
 }
 
+/// The pid of the session that streams from it.
+pub(super) fn reader_of(node: &Node, slot: &Slot) -> Option<u32> {
+    slot.reader.filter(|(_, heard)| node.host.age(*heard) < READER_TERM).map(|(pid, _)| pid)
+}
+
 /// The rows of `pg_replication_slots`.
 pub async fn slots(node: &Node, catalog: &Catalog) -> Result<Vec<Vec<Value>>> {
     let describe = |slot: Slot| {
-        let pid = slot.reader.filter(|(_, heard)| node.host.age(*heard) < READER_TERM).map(|(pid, _)| pid);
+        let pid = reader_of(node, &slot);
         let mut feeds =
             slot.shapes.tables.keys().filter_map(|&oid| catalog.entry(oid)?.table()?.feed.as_ref());
         let status = match feeds.any(|feed| node.host.age(slot.confirmed) > feed.retention) {

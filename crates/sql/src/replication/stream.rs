@@ -11,7 +11,6 @@ use lg_types::{Error, PgLsn, Result, SqlState, TableId, Timestamp, error};
 use lg_value::Context;
 use lg_wire::pgoutput::Transaction;
 use lg_wire::replication::Options;
-use lg_wire::{Severity, Writer};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
@@ -134,9 +133,7 @@ impl Stream {
     pub async fn run(mut self) -> Result<Infallible> {
         loop {
             let next_round = Instant::now() + ROUND;
-            if let Err(error) = self.round().await {
-                return Err(self.explain(error).await);
-            }
+            self.round().await?;
             sleep_until(next_round).await;
         }
     }
@@ -158,7 +155,15 @@ impl Stream {
         if version > self.shapes.version || self.numbers.is_none() {
             self.follow_catalog(&*node.store.refresh().await?)?;
         }
-        try_join_all(self.sources.iter_mut().map(|own| own.follower.look_ahead(&node, until))).await?;
+        let looks = self.sources.iter_mut().map(|own| own.follower.look_ahead(&node, until));
+        if let Err(error) = try_join_all(looks).await {
+            if node.store.refresh().await?.version == self.shapes.version {
+                return Err(error);
+            }
+            // A table may just have left. The next round begins afresh.
+            (self.sources, self.numbers) = Default::default();
+            return Ok(());
+        }
         while let Some(at) =
             self.sources.iter().map(|own| own.follower.time()).min().filter(|at| *at <= until)
         {
@@ -186,8 +191,7 @@ impl Stream {
             let mut source = match open.remove(&table.oid).filter(|_| !is_new) {
                 Some(source) => source,
                 None => {
-                    let since =
-                        if is_new { Some(joined.since) } else { self.shapes.tables.get(&table.oid).copied() };
+                    let since = self.shapes.since(table.oid, joined);
                     Source::open(&self.node, (catalog, table), joined.at, (self.sink.reached, since))?
                 }
             };
@@ -195,18 +199,6 @@ impl Stream {
             sources.push(source);
         }
         self.sources = sources;
-        let is_gone = |oid: &&Oid| {
-            catalog.entry(**oid).and_then(|own| own.table()).is_none_or(|own| own.publications.is_empty())
-        };
-        for oid in BTreeSet::from_iter(self.shapes.tables.keys().filter(is_gone).chain(open.keys())) {
-            let (mut writer, position) = (Writer::default(), PgLsn(self.sink.reached));
-            let message = error!(
-                WARNING,
-                "the table with OID {oid} was dropped or is no longer published, so its changes end at {position}"
-            );
-            writer.report(Severity::Warning, &message);
-            self.sink.bytes.extend(writer.unsent());
-        }
         self.shapes.version = catalog.version;
         self.note_shapes();
         Ok(())
@@ -244,29 +236,5 @@ impl Stream {
             self.note_shapes();
         }
         self.sink.send_if_full().await
-    }
-
-    /// A table that leaves in the middle of a round takes its changes along, and that is no loss to the slot.
-    async fn explain(&self, error: Error) -> Error {
-        if ![SqlState::SNAPSHOT_TOO_OLD, SqlState::UNDEFINED_TABLE].contains(&error.state) {
-            return error;
-        }
-        let catalog = match self.node.store.refresh().await {
-            Ok(catalog) => catalog,
-            Err(cause) => return cause,
-        };
-        let stays = |source: &Source| {
-            let table = catalog.entry(source.follower.oid).and_then(|own| own.table());
-            let joined =
-                self.numbers.as_ref().zip(table).and_then(|(numbers, table)| Stream::joined(numbers, table));
-            joined.is_some_and(|own| own.version <= self.shapes.version)
-        };
-        match self.sources.iter().all(stays) {
-            true => error,
-            false => error!(
-                SERIALIZATION_FAILURE,
-                "a table left its publication while it was being sent: connect again"
-            ),
-        }
     }
 }

@@ -1,4 +1,4 @@
-"""A slot that is behind must still send a table's changes once that table has been dropped."""
+"""A slot that is behind must not send a generated column, even once that has been dropped."""
 
 import os
 import sys
@@ -11,11 +11,12 @@ sys.path.insert(0, str(Path(__file__).parents[2] / "clients"))
 from subscriber import Stream
 
 with cluster("", 6) as c, psycopg.connect(c.url(1), autocommit=True) as db:
-    db.execute("CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION p FOR ALL TABLES")
+    db.execute("CREATE TABLE t (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (2 * id) STORED)")
+    db.execute("CREATE PUBLICATION p FOR ALL TABLES")
     db.execute("SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
     db.execute("INSERT INTO t VALUES (1)")
     if not os.environ.get("CONTROL"):
-        db.execute("DROP TABLE t")
+        db.execute("ALTER TABLE t DROP twice")
     with Stream(c.url(1), "s", "p") as stream:
         got = stream.read(db)
-sys.exit(verdict("the insert", got, got == [["I t 1"]]))
+sys.exit(verdict("only the key", got, got == [["I t 1"]]))
