@@ -2,6 +2,7 @@
 
 import json
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 
@@ -169,6 +170,27 @@ def test_a_table_that_leaves_waits_for_a_subscriber(url, db, copy):
             db.execute(f"INSERT INTO {table} VALUES (1)")
             until(partial(is_dropped, table), "the table cannot be dropped")
             assert copy.execute(f"TABLE {table}").fetchall() == [(1,)]
+
+
+def test_a_table_that_is_being_made_when_all_are_published_sends_its_rows(url, db):
+    db.execute("CREATE TABLE source (id int PRIMARY KEY); INSERT INTO source VALUES (1); SELECT pg_advisory_lock(1)")
+    with connect(url) as maker, ThreadPoolExecutor() as pool:
+        make, pid = (
+            "CREATE TABLE t AS SELECT id, pg_advisory_lock(id) IS NULL AS b FROM source",
+            maker.info.backend_pid,
+        )
+        making = pool.submit(maker.execute, make)
+        try:
+            until(lambda: making.done() or one(db, "SELECT cardinality(pg_blocking_pids(%s)) > 0", pid), "nobody waits")
+            publish(db, "SELECT")
+        finally:
+            db.execute("SELECT pg_advisory_unlock(1)")
+        try:
+            making.result()
+        except errors.SerializationFailure:
+            maker.execute(make)
+    assert one(db, "SELECT id FROM t") == 1
+    assert sent(url, db) == [["I t 1 f"]]
 
 
 def test_a_slot_says_when_it_has_fallen_too_far_behind(url, db):

@@ -195,7 +195,8 @@ impl Executor<'_> {
             return editor.check_no_effect().map(|()| output);
         }
         ahead::await_loads(editor.session, statement).await?;
-        if matches!(statement, Define::CreateTable(_)) && has_query && !editor.is_private {
+        let has_first_rows = matches!(statement, Define::CreateTable(_)) && has_query && !editor.is_private;
+        if has_first_rows {
             editor.read_catalog().await?;
             editor.session.transaction.publishes_first_rows |= editor.publishes_new_tables();
         }
@@ -212,6 +213,13 @@ impl Executor<'_> {
             editor.lease_catalog().await?;
         }
         let output = editor.apply(statement).await?;
+        // A fill's rows are no changes, so no slot would send them.
+        if has_first_rows && editor.session.transaction.may_fill() && editor.publishes_new_tables() {
+            return Err(error!(
+                SERIALIZATION_FAILURE,
+                "all tables were published while this one was being filled"
+            ));
+        }
         editor.check_effects(statement)?;
         editor.publish_and_lease_views().await?;
         Ok(output)
