@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lg_catalog::Table;
-use lg_query::plan::{Column, Id, Ids, Op, Plan, Rooted, Scan, expr};
+use lg_query::plan::{Column, Id, Ids, Join, JoinKind, Op, Plan, Rooted, Scan, expr};
 use lg_query::shortcut::Shortcut;
 use lg_query::{Common, Effect, Part};
 use lg_types::{Error, Result, TableId};
@@ -58,6 +58,17 @@ pub(super) fn with_read<'a>(columns: &[Column], exprs: impl IntoIterator<Item = 
 /// Whether `exprs` are the columns of a row of this width, in order, with constants and parameters among them.
 fn only_adds_constants(exprs: &[Expr], width: usize) -> bool {
     exprs.iter().filter(|expr| !expr.is_stable()).map(expr::as_column).eq((0..width).map(Some))
+}
+
+/// Whether a second run gives each row the same values, by which a head knows it again. So the clock may only choose
+/// among a table's rows, and nothing may be computed from that choice.
+fn repeats_values(plan: &Plan) -> bool {
+    let keeps_values = |op: &Op| match op {
+        Op::Scan(_) | Op::Filter(_) | Op::Sort { .. } | Op::Join(Join { kind: JoinKind::Inner, .. }) => true,
+        Op::Compute(computed) => !computed.iter().any(|(_, value)| value.is_volatile()),
+        _ => false,
+    };
+    !plan.any_expr(Expr::is_volatile) || plan.ops().into_iter().all(keeps_values)
 }
 
 impl Laid {
@@ -168,6 +179,7 @@ impl Layer<'_> {
         if pipeline.steps.iter().any(Step::drops_rows)
             && let Source::Query(part) = &mut pipeline.source
             && let Some(part) = Arc::get_mut(part)
+            && repeats_values(&part.root.plan)
         {
             let count = Expr::new(Kind::Param(self.params), Type::Int8, Vec::new());
             let plan = part.root.plan.clone().then(Op::Limit { offset: expr::int(0), count });
