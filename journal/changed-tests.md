@@ -259,3 +259,11 @@ A model that had not written them read these. It found that the first could have
 | `an_equal_link_full_of_large_packets_is_not_slow` | It is no longer expected to fail | The bug is fixed | Stricter |
 | `pacing/model.rs` | Its renewals carry stamps, and only waiting bulk pings | The link that it models does so | As strict: no bound changed |
 | `generated/paths.py` | Half of the runs on workers lose some | Those paths had no rows | Stricter: the same statements and checks, on more paths |
+
+## Slow is not blocked
+
+| Test | What was wrong | Change | Verdict |
+|---|---|---|---|
+| `generated/player.py` | A statement failed its story as a waiter if it showed `Lock` after 3 s. One that asks for a free key shows that too, and on a starved host a tablet took that long to change hands | Where no wait is expected, it counts as a waiter only if `leasegrid.waits` lists it. Any other that has no answer fails after 60 s, as before | Not checked yet |
+| `tokens_fall_after_accept_loss.py` | It needed a leader 4 s after it had killed three nodes | It asks for the list of losses up to ten times while no leader answers | Not checked yet |
+| `owner/loads.rs`, `owner/drained.rs` | Nothing | Their `Reading` has the default for its new field | As strict: no check changed |

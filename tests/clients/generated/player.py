@@ -78,7 +78,9 @@ class Connection:
 
     def outcome(self, observer, passing):
         """Its answer, or WAITS if it is seen in a line for a lease after `passing` seconds."""
-        waiting = f"SELECT FROM pg_stat_activity WHERE pid = {self.pid} AND wait_event_type = 'Lock'"
+        # A session also shows 'Lock' while it asks for a free key, which is slow if the tablet is changing hands.
+        waiters = "leasegrid.waits WHERE" if passing else "pg_stat_activity WHERE wait_event_type = 'Lock' AND"
+        waiting = f"SELECT FROM {waiters} pid = {self.pid}"
         deadline, seconds = time.monotonic() + PATIENCE, passing or 0.003
         while (lines := self.answer(seconds)) is None:
             if observer.execute(waiting).rowcount:

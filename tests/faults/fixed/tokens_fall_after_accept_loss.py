@@ -28,7 +28,11 @@ async def main():
         before = int(await conn.one(f"SELECT lease_acquire('{table}', 1)"))
         c.kill(*lost)
         await asyncio.sleep(4)
-        code, shown = cli("accept-loss", "--dir", c.dir(via))
+        # On a busy host the voters may still be electing. This only lists the losses.
+        for _ in range(10):
+            code, shown = cli("accept-loss", "--dir", c.dir(via))
+            if "no leader answers" not in shown:
+                break
         assert "--confirm" in shown, shown
         while found := re.search(r"--confirm (\w+)", shown):
             code, shown = cli("accept-loss", "--dir", c.dir(via), "--confirm", found[1])
