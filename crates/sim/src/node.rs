@@ -19,6 +19,8 @@ pub type Services = Arc<Node>;
 pub struct Sizes {
     pub nodes: u16,
     pub shape: Shape,
+    /// Gateways confirm most renewals for their owners, and not one in hundreds.
+    pub bears_no_queue: bool,
     remove_after: Duration,
     /// Each start of a node finds a disk of up to this many times the least size, which keeps shards moving.
     largest_disk: u64,
@@ -39,7 +41,15 @@ impl Sizes {
         let rows = lg_rows::Config { row_cache_bytes: 1000 << rng.u8(..8), ..lg_rows::Config::tiny() };
         let nodes = rng.choice([6, 7, 8, 8, 8, 8, 10, 10, 12]).unwrap_or_default();
         let remove_after = Duration::from_millis(rng.choice([100, 2000, 3_600_000]).unwrap_or_default());
-        Sizes { nodes, shape, remove_after, largest_disk: rng.u64(1..=4), tablet, rows }
+        Sizes {
+            nodes,
+            shape,
+            bears_no_queue: false,
+            remove_after,
+            largest_disk: rng.u64(1..=4),
+            tablet,
+            rows,
+        }
     }
 }
 
@@ -65,6 +75,9 @@ pub async fn run(
     let rows = lg_rows::Config { disk_bytes: (1 + host.random() % sizes.largest_disk) << 30, ..sizes.rows };
     let config = Config { control, store, rows, tablet: sizes.tablet };
     let node = Arc::new(Node::start(host, net, disk, config).await?);
+    if sizes.bears_no_queue {
+        node.gateway.bear_no_queue();
+    }
     let join = async {
         node.join().await?;
         services.send_replace(Some(node.clone()));

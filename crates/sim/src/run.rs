@@ -61,6 +61,7 @@ pub fn run(seed: u64, ordeal: Option<Ordeal>, has_zones: bool) -> Report {
         _ => Vec::new(),
     };
     let mut world = World::new(seed, &layouts);
+    world.sizes.bears_no_queue = ordeal.is_none() && seed % 2 == 1;
     let is_upgrade = ordeal == Some(Ordeal::Upgrade);
     let is_reshaping = ordeal == Some(Ordeal::Reshaping);
     let ordeal = ordeal.filter(|_| !is_upgrade && !is_reshaping);

@@ -1,6 +1,7 @@
 //! What a node's sessions share, and the one timer that serves them all.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use lg_mux::Net;
@@ -34,6 +35,8 @@ pub struct Gateway {
     pub(crate) control: Arc<dyn Control>,
     pub(crate) atlas: Arc<Atlas>,
     pub(crate) renewals: Usual,
+    /// See [`Gateway::bear_no_queue`].
+    pub(crate) bears_no_queue: AtomicBool,
     pub(crate) admission: Admission,
     pub(crate) holders: Holders,
     pub(crate) snapshots: Snapshots,
@@ -55,6 +58,7 @@ impl Gateway {
             atlas: Atlas::start(&*control),
             control,
             renewals: Usual::default(),
+            bears_no_queue: AtomicBool::new(false),
             admission: Admission::default(),
             holders: Holders::default(),
             snapshots: Snapshots::default(),

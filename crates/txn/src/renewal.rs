@@ -2,6 +2,7 @@
 //!
 //! A renewal of many keys waits for its slowest owner. See journal/renewals-beside-ill-machines.md.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -20,6 +21,11 @@ const HARMLESS: Duration = Duration::from_millis(8);
 const PATIENCE: Duration = Duration::from_millis(250);
 
 impl Gateway {
+    /// Takes every owner with any queue for slow. For the simulator, where few would be.
+    pub fn bear_no_queue(&self) {
+        self.bears_no_queue.store(true, Relaxed);
+    }
+
     /// The live leases at each tablet, as [`Gateway::each`] would give them for `make`.
     pub(crate) async fn renew_each<'a>(
         &self,
@@ -29,7 +35,8 @@ impl Gateway {
     ) -> Result<Answers<'a>> {
         if self.host.active_version() >= RenewSoon::SINCE {
             // By the usual time, so that a cluster which is slow all over sends no more packets.
-            let bearable = self.renewals.usual().max(HARMLESS);
+            let usual = self.renewals.usual().max(HARMLESS);
+            let bearable = if self.bears_no_queue.load(Relaxed) { Duration::ZERO } else { usual };
             let soon = |leg: &Leg<_>| RenewSoon {
                 renew: make(leg),
                 bearable: leg.tablet.is_open().then_some(bearable),
