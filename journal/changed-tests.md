@@ -256,9 +256,9 @@ A model that had not written them read these. It found that the first could have
 | `replaced_store_lets_deposed_owner_answer.py`, which `copied_store_…` runs too | It allowed a new holder 15 s, but its acquire gave up after the default 5. A start, a takeover and the old lease's end take 4.8 s at the least | The acquire waits those 15 s, so more tablets reach the check | Stricter, as a tablet whose acquire gave up was not checked. All tablets are checked after the last acquire, so up to 10 s later if only some are taken over. In a run of each script that was all nine, or none |
 | `sessions.story`, the grammar's `statements.txt` | Their examples of refusals were `LISTEN` and `DISABLE TRIGGER b`. They are now `PREPARE TRANSACTION`, `LOAD` and `DISABLE RULE b` | Both work now, and the grammar's test compares their trees | As strict. The refused `a.*::text` also became `ROW(a.*)` |
 | `test_routines.py` | Its test of dumps and backups is a function that the test of triggers calls too | No check changed | As strict: the same schema and script |
-| `an_equal_link_full_of_large_packets_is_not_slow` | It is no longer expected to fail | The bug is fixed | Stricter |
-| `pacing/model.rs` | Its renewals carry stamps, and only waiting bulk pings | The link that it models does so | As strict: no bound changed |
-| `generated/paths.py` | Half of the runs on workers lose some | Those paths had no rows | Stricter: the same statements and checks, on more paths |
+| `an_equal_link_full_of_large_packets_is_not_slow` | It is no longer expected to fail | The bug is fixed | Stricter. Checked: only `should_panic` went |
+| `pacing/model.rs` | Its renewals carry stamps, and only waiting bulk pings | The link that it models does so | As strict. Checked: no bound changed, and it pings and stamps where `link.rs` does |
+| `generated/paths.py` | Half of the runs on workers lose some | Those paths had no rows | As strict. Checked: losses have dice of their own, so statements and other choices are the same. Half as many runs now have undisturbed workers |
 
 ## Slow is not blocked
 
