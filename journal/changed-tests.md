@@ -252,7 +252,7 @@ A model that had not written them read these. It found that the first could have
 | `lone_refresh_runs_again_after_table_lock.py`, 29 more scripts, and `test_differential_writes.py` | They took a session for blocked once its `wait_event_type` was `Lock`. That also shows while it asks for a lease that is free. The first script then went on too early in over 5% of runs on a busy host, and in each of those nobody was in a line | They wait until `pg_blocking_pids` names someone in its way | Stricter: no check changed, and the race now comes only once the session is in a line. Three scripts go on unasked after 200 looks; each saw its waiter by the second |
 | `test_routines.py` | Its example of a refused statement is `CREATE SUBSCRIPTION` | `CREATE PUBLICATION` works now | As strict, checked: the same `0A000` must pass the same handler |
 | `test_generated_definitions.py` | A further seed has publications, and every survey lists them | They are new | Stricter. The other seeds' scripts are as they were. Left out: PostgreSQL's refusal to change a published table without a key, which comes even if no row matches. Checked: only a published table gives that message, so the other seeds lose no step, and `test_replication.py` demands it where a row does match |
-| `test_replication.py`, `subscriber.py` | A stream that ends gives up on a slow save of its slot, so a starved host could repeat transactions. A dropped table's warning was expected | They wait until the slot is saved. The warning is gone, since the `DROP` now waits or is refused. That test replaces `open/slot_misses_last_changes_of_dropped_table.py` | Not checked yet |
+| `test_replication.py`, `subscriber.py` | A stream that ends gives up on a slow save of its slot, so a starved host could repeat transactions. A dropped table's warning was expected | They wait until the slot is saved. The warning is gone, since the `DROP` now waits or is refused. That test replaces `open/slot_misses_last_changes_of_dropped_table.py` | Stricter: it only adds a wait that can fail, and demands the rows or a refusal where a warning passed |
 | `replaced_store_lets_deposed_owner_answer.py`, which `copied_store_…` runs too | It allowed a new holder 15 s, but its acquire gave up after the default 5. A start, a takeover and the old lease's end take 4.8 s at the least | The acquire waits those 15 s, so more tablets reach the check | Stricter, as a tablet whose acquire gave up was not checked. All tablets are checked after the last acquire, so up to 10 s later if only some are taken over. In a run of each script that was all nine, or none |
 | `sessions.story`, the grammar's `statements.txt` | Their examples of refusals were `LISTEN` and `DISABLE TRIGGER b`. They are now `PREPARE TRANSACTION`, `LOAD` and `DISABLE RULE b` | Both work now, and the grammar's test compares their trees | As strict. The refused `a.*::text` also became `ROW(a.*)` |
 | `test_routines.py` | Its test of dumps and backups is a function that the test of triggers calls too | No check changed | As strict: the same schema and script |
@@ -264,6 +264,6 @@ A model that had not written them read these. It found that the first could have
 
 | Test | What was wrong | Change | Verdict |
 |---|---|---|---|
-| `generated/player.py` | A statement failed its story as a waiter if it showed `Lock` after 3 s. One that asks for a free key shows that too, and on a starved host a tablet took that long to change hands | Where no wait is expected, it counts as a waiter only if `leasegrid.waits` lists it. Any other that has no answer fails after 60 s, as before | Not checked yet |
-| `tokens_fall_after_accept_loss.py` | It needed a leader 4 s after it had killed three nodes | It asks for the list of losses up to ten times while no leader answers | Not checked yet |
+| `generated/player.py` | A statement failed its story as a waiter if it showed `Lock` after 3 s. One that asks for a free key shows that too, and on a starved host a tablet took that long to change hands | Where no wait is expected, it counts as a waiter only if `leasegrid.waits` lists it. Any other that has no answer fails after 60 s, as before | As strict about waits: whoever has a holder in its way still fails. A statement that is merely slow now has 60 s in all cases, not only in some. No document promises 3 s |
+| `tokens_fall_after_accept_loss.py` | It needed a leader 4 s after it had killed three nodes | It asks for the list of losses up to ten times while no leader answers | As strict about tokens. The 4 s were no check, and nothing else is tried again |
 | `owner/loads.rs`, `owner/drained.rs` | Nothing | Their `Reading` has the default for its new field | As strict: no check changed |

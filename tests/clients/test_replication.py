@@ -193,6 +193,13 @@ def test_a_table_that_is_being_made_when_all_are_published_sends_its_rows(url, d
     assert sent(url, db) == [["I t 1 f"]]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_a_transaction_that_unpublishes_a_table_sends_what_it_wrote_before(url, db):
+    publish(db, "CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY)", "TABLE a, b")
+    db.execute("BEGIN; INSERT INTO a VALUES (1); ALTER PUBLICATION p DROP TABLE a; COMMIT")
+    assert sent(url, db) == [["I a 1"]]
+
+
 def test_a_slot_says_when_it_has_fallen_too_far_behind(url, db):
     publish(db, "CREATE TABLE t (id int PRIMARY KEY) WITH (keep_changes = '1 second')")
     before, status = confirmed(db, "s"), "SELECT wal_status FROM pg_replication_slots"
