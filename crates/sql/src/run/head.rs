@@ -47,24 +47,48 @@ impl Head {
     }
 }
 
+/// Gives the head's shortcut its limit, which is the parameter after the statement's own.
+fn limit(execution: &mut Execution, param: usize, length: usize) {
+    execution.arguments.params.resize(param, Value::Null);
+    execution.arguments.params.push(Value::Int(length.try_into().unwrap_or(i64::MAX)));
+}
+
 impl Executor<'_> {
-    /// `None` if the part must run as a whole. The lock is sure to want `wanted` rows.
+    /// How many rows to ask for first, or `None` if the part must run as a whole. The lock is sure to want `wanted`.
+    fn first_length(&self, part: &Part, wanted: usize) -> Option<usize> {
+        // A serializable snapshot leases all that it covers.
+        let is_fit = self.session.transaction.isolation() != Isolation::Serializable;
+        (part.head.is_some() && wanted != ALL && is_fit && self.may_bypass())
+            .then(|| wanted.saturating_add(LIKELY_TAKEN))
+    }
+
+    /// All the part's rows, if the first run has them. One run needs no snapshot from every node.
+    pub(super) async fn whole_head(
+        &mut self,
+        part: &Part,
+        wanted: usize,
+        execution: &Execution,
+    ) -> Result<Option<Vec<Values>>> {
+        let (Some(length), Some((param, shortcut))) = (self.first_length(part, wanted), &part.head) else {
+            return Ok(None);
+        };
+        let mut execution = execution.clone();
+        limit(&mut execution, *param, length);
+        Ok(self.try_shortcut(shortcut, &execution).await?.filter(|rows| rows.len() < length))
+    }
+
     pub(super) async fn open_head(
         &mut self,
         part: &Arc<Part>,
         wanted: usize,
         execution: &Execution,
     ) -> Result<Option<(Box<Head>, Arc<Seen>)>> {
-        // A serializable snapshot leases all that it covers.
-        let is_fit = self.session.transaction.isolation() != Isolation::Serializable;
-        if part.head.is_none() || wanted == ALL || !is_fit || !self.may_bypass() {
-            return Ok(None);
-        }
+        let Some(length) = self.first_length(part, wanted) else { return Ok(None) };
         let (_, seen) = self.plan_query(part, execution).await?;
         let head = Head {
             part: part.clone(),
             execution: Execution { seen: Some(seen.clone()), ..execution.clone() },
-            length: Some(wanted.saturating_add(LIKELY_TAKEN)),
+            length: Some(length),
             engine: None,
             given: HashMap::default(),
         };
@@ -74,8 +98,7 @@ impl Executor<'_> {
     pub(super) async fn next_of_head(&mut self, head: &mut Head) -> Result<Option<Vec<Values>>> {
         if let (None, Some(length), Some((param, shortcut))) = (&head.engine, head.length, &head.part.head) {
             head.given.values_mut().for_each(|(_, repeated)| *repeated = 0);
-            head.execution.arguments.params.resize(*param, Value::Null);
-            head.execution.arguments.params.push(Value::Int(length.try_into().unwrap_or(i64::MAX)));
+            limit(&mut head.execution, *param, length);
             // An insert may have written since the last run.
             if self.may_bypass()
                 && let Some(rows) = self.try_shortcut(shortcut, &head.execution).await?

@@ -256,6 +256,15 @@ impl Executor<'_> {
                     }
                 };
             }
+            // A lock needs the snapshot anyway, for its recheck.
+            Source::Query(part)
+                if part.head.is_some()
+                    && progress.is_brief
+                    && pipeline.lock().is_none()
+                    && let Some(rows) = Box::pin(self.whole_head(part, demand, execution)).await? =>
+            {
+                (progress.origin, progress.seen) = (Origin::Found(rows.into_iter()), execution.seen.clone())
+            }
             // A cursor's later runs would see later writes.
             Source::Query(part)
                 if part.head.is_some()
