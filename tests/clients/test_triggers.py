@@ -121,6 +121,8 @@ def test_what_triggers_lack_is_refused(cluster):
             "CREATE CONSTRAINT TRIGGER a AFTER INSERT ON t FROM log FOR EACH ROW EXECUTE FUNCTION note()",
             "CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM array_upper(TG_ARGV, 1); END'",
             "CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM TG_ARGV[1:2]; END'",
+            "CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM own(TG_ARGV); END'",
+            "CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM (TG_ARGV || TG_OP)[0]; END'",
             """CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE a text[] := '{id}'; BEGIN
                 IF TG_NARGS > 0 THEN a := TG_ARGV; END IF; PERFORM a[1]; END $$""",
         ]:
@@ -128,9 +130,9 @@ def test_what_triggers_lack_is_refused(cluster):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no array has a lower bound (docs/known-issues.md)")
-def test_arguments_that_a_trigger_passes_on_count_from_zero(url, postgres_url):
-    script = """CREATE TABLE t (v text); CREATE FUNCTION g(a text[]) RETURNS text LANGUAGE sql AS 'SELECT a[0]';
-        CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.v := g(TG_ARGV); RETURN NEW; END';
+def test_arguments_that_a_trigger_stores_count_from_zero(url, postgres_url):
+    script = """CREATE TABLE t (v text[]);
+        CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.v := TG_ARGV; RETURN NEW; END';
         CREATE TRIGGER f BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION f('x')
-        ¦ INSERT INTO t VALUES ('') RETURNING v"""
+        ¦ INSERT INTO t VALUES (NULL) RETURNING v[0]"""
     assert_alike(script, url, postgres_url)

@@ -1,4 +1,4 @@
-//! `TG_ARGV` counts from 0, and no array here does. So its subscripts are shifted, and what would show its bounds is refused.
+//! `TG_ARGV` counts from 0, and no array here does. So its subscripts are shifted, and only uses that hide its bounds are allowed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,8 +6,11 @@ use lg_types::{Error, Result};
 
 use crate::code::{Slot, Source, Sql};
 
-const SHOW_BOUNDS: [&str; 6] =
-    ["array_lower", "array_upper", "array_dims", "array_position", "array_positions", "generate_subscripts"];
+#[rustfmt::skip]
+const BLIND_FUNCTIONS: [&str; 10] = [
+    "all", "any", "array_length", "array_to_json", "array_to_string", "cardinality", "some", "to_json", "to_jsonb", "unnest",
+];
+const BLIND_OPERATORS: [&str; 10] = ["variadic", "is", "-", "@>", "<@", "&&", "?|", "?&", "#>", "#>>"];
 
 /// Which variables may hold `TG_ARGV`, as far as a body has been read.
 #[derive(Default)]
@@ -57,7 +60,11 @@ impl TriggerArguments {
             let Some(Source { slot, .. }) = source.filter(|own| self.holders.contains(&own.slot)) else {
                 continue;
             };
-            let refused = match (before, &words[at + 1..]) {
+            let after = match &words[at + 1..] {
+                ["::", _, "[", "]", after @ ..] => after,
+                after => after,
+            };
+            let refused = match (before, after) {
                 (_, ["[", ..]) if self.writes[&slot] > 1 => {
                     "a subscript of a variable that holds other values and"
                 }
@@ -70,12 +77,13 @@ impl TriggerArguments {
                     text.insert_str(ends[at + 1], "1 + ");
                     continue;
                 }
-                ([.., function, "("], ["," | ")", ..]) if SHOW_BOUNDS.contains(function) => {
-                    &format!("{function} of")
-                }
-                _ => continue,
+                (["select"], []) => continue,
+                ([.., function, "("], ["," | ")", ..]) if BLIND_FUNCTIONS.contains(function) => continue,
+                ([.., operator], _) | (_, [operator, ..]) if BLIND_OPERATORS.contains(operator) => continue,
+                _ => "keeping the lower bound of",
             };
-            return Err(Error::unsupported(format_args!("{refused} TG_ARGV")));
+            let remedy = "ARRAY(SELECT unnest(TG_ARGV)) gives an array that counts from 1.";
+            return Err(Error::unsupported(format_args!("{refused} TG_ARGV")).with_detail(remedy));
         }
         Ok(text)
     }
