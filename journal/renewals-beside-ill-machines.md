@@ -44,6 +44,13 @@ An owner counts as slow if its confirmations queue for over 8 ms, and longer tha
 In the lab, one of 12 machines delayed what it sent by up to 20 ms, at 1,200 updates a second. Renewals' p50 went from 36 ms to 21, and their p99 of 46 stayed at 44 to 49. That is one run of 5 s before and two after, on a crowded host.
 Another of the old build had a p50 of 3 ms, presumably since that owner had lost its tablets of events. **It has not run on separate machines,** where the table suggests two fifths off the slowest.
 
+### What tests its safety
+
+Left alone, the simulator took this path in 3 of 926 renewals. So in odd seeds its gateways now take any queue for slow, which sends about three quarters that way. Of those seeds, 1,000 passed.
+
+**That says little of deposed owners.** With a planted bug, a gateway that never asks the stores, about 2,700 such seeds passed too. Presumably the window is too short: an owner that is cut off forgets its queue after 1 s, and then confirms for itself.
+Only `the_word_of_an_owner_that_was_replaced_unawares_renews_nothing` fails under that bug.
+
 ## Renewals for moving tablets: not solved
 
 With 48 machines of the lab all short of packets and saturated, renewals' p99 was 190 to 880 ms. The slowest had met a tablet that was moving. Its last owner waited 130 to 450 ms for control's word,
