@@ -193,11 +193,14 @@ def test_a_table_that_is_being_made_when_all_are_published_sends_its_rows(url, d
     assert sent(url, db) == [["I t 1 f"]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
-def test_a_transaction_that_unpublishes_a_table_sends_what_it_wrote_before(url, db):
+@pytest.mark.parametrize("leave", ["ALTER PUBLICATION p DROP TABLE a", "DROP TABLE a"])
+@pytest.mark.parametrize("write", ["INSERT INTO a VALUES (1)", "INSERT INTO a SELECT generate_series(1, 120000)"])
+def test_a_table_cannot_leave_in_a_transaction_that_has_written_to_it(url, db, write, leave):
     publish(db, "CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY)", "TABLE a, b")
-    db.execute("BEGIN; INSERT INTO a VALUES (1); ALTER PUBLICATION p DROP TABLE a; COMMIT")
-    assert sent(url, db) == [["I a 1"]]
+    with pytest.raises(errors.ObjectInUse, match="would miss this transaction's changes"):
+        db.execute(f"{write}; {leave}")
+    db.execute(f"INSERT INTO b VALUES (1); {leave}")
+    assert sent(url, db) == [["I b 1"]]
 
 
 def test_a_slot_says_when_it_has_fallen_too_far_behind(url, db):

@@ -14,6 +14,12 @@ pub struct WritesSoFar {
     loads: usize,
 }
 
+impl WritesSoFar {
+    pub fn is_empty(&self) -> bool {
+        self.buffered.is_empty() && self.loads == 0
+    }
+}
+
 /// What a transaction had buffered for all its tables at some time.
 #[derive(Clone)]
 pub struct AllWrites(Box<HashMap<TableId, Unsaved>>);

@@ -367,7 +367,7 @@ async fn save_draft(session: &mut Session, draft: &mut Draft) -> Result<Vec<Tabl
     if !draft.holds_catalog() && !base.changes(current).all(|change| is_temporary(change, base, current)) {
         session.node.store.lock_definitions(&mut session.txn, wait).await?;
     }
-    crate::replication::await_slots(&session.node, base, current, wait).await?;
+    crate::replication::await_slots(session, base, current, wait).await?;
     draft.rebase(&session.node.store.lock_version(&mut session.txn, wait).await?)?;
     let is_new_temporary = |own: Change| own.old.is_none() && is_temporary(own, &draft.base, &draft.current);
     if *session.role != *crate::ADMIN && draft.base.edits(&draft.current).any(is_new_temporary) {
