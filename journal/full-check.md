@@ -52,6 +52,22 @@ No run of five lanes passed whole. Each failed one or two tests of about 2,000, 
 
 There are four lanes now. The Rust tests' clients share the session of the unit tests, so they wait for those. By the stages' earlier times, that adds about 40 s.
 
+## Finding rare failures
+
+Three whole runs in a row passed, and a fourth on another machine failed one script. A race that loses once in a hundred runs of one script needs more runs than a whole check can give.
+So we ran the fault scripts in a loop beside builds, logged each stall of the host's cores and disk, and set aside the failures that fell in a stall. Each other script then ran 20 to 200 times, with its logs kept.
+
+| Script | Failed | Cause |
+|---|---|---|
+| `unnoticed_pause_keeps_old_rights` | 10 of 150; none of 256 without overflow checks | [The transport subtracted a later time from an earlier](bugs/clock_that_steps_back_aborts_node.md) |
+| `lone_refresh_runs_again_after_table_lock` | Over 5% | It took asking for a lease for waiting, [as 30 others did](changed-tests.md#waiting-for-a-waiter) |
+| `copied_store_lets_deposed_owner_answer` | Most runs at a load of 500 | Its acquire gave up 0.2 s after the earliest possible grant |
+| The same | 1 of 48 | [Late founders lost their votes](bugs/late_founders_lose_their_votes.md), which any script that counts on the voters could meet |
+| The same | Once | [An opening log named a store's old run](bugs/opening_log_waits_for_restarted_store.md) |
+| `scrub_counts_old_copy` | Once, and then none of 30 | Unknown. A store counts a file whose owner does not answer in 3 s |
+
+**Wrong guess:** that a quick build would do for this. Use the `checked` one. Past a load of about 300, disk stalls of several seconds fail any test, and teach nothing.
+
 ## Options that lost
 
 - **A new database for each script.** The first database cannot be dropped, and scripts and commands name it. So it is emptied, and its catalogs are compared with those of the

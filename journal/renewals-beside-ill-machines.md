@@ -58,3 +58,5 @@ and if the move had committed by then, the next owner took up to 400 ms more to 
 
 We guessed that the owners' questions filled it, and had a node's tablets share theirs and the leader space its rounds. That is the commit "Keep renewals for moving tablets from filling the leader's link", which we took back.
 While a node was drained, p99 was 58 to 342 ms with it and 19 to 132 without, and it lost all five pairs. The busiest link stayed full. We infer that the map's changes fill it, at 40 packets each.
+
+The probes and the switches that were tried on 50 machines are in `d985aeaf`.
