@@ -30,8 +30,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A `postgresql://` URL. It prints as `host:port`, without its password.
 #[derive(Clone)]
 pub struct Url {
-    host: String,
-    port: u16,
+    pub host: String,
+    pub port: u16,
     config: Arc<Config>,
 }
 

@@ -54,7 +54,7 @@ impl Patience {
     }
 
     /// One very late answer says little of the next, so it counts as only somewhat late.
-    fn observe(&mut self, took: Duration) {
+    pub fn observe(&mut self, took: Duration) {
         self.usual = (self.usual * 31 + took.min(2 * self.limit())) / 32;
     }
 }
@@ -157,6 +157,11 @@ impl Channel {
         self.has_batch() && (self.flights.is_empty() || self.next_batch().is_some())
     }
 
+    /// Whether something is queued, and it is not the rest of a large payload.
+    pub fn has_small_batch(&self) -> bool {
+        self.has_batch() && !self.flights.back().is_some_and(|last| last.was_full)
+    }
+
     fn has_batch(&self) -> bool {
         !self.queue.is_empty() && !matches!(self.condition, Condition::Failed { .. })
     }
@@ -182,7 +187,7 @@ impl Channel {
     }
 
     /// When the store turns late, or is to be probed.
-    fn next_check(&self, patience: &Patience) -> Option<Instant> {
+    pub fn next_check(&self, patience: &Patience) -> Option<Instant> {
         match (&self.condition, self.flights.front()) {
             (Condition::Prompt, Some(oldest)) => Some(oldest.sent_at + patience.limit()),
             (Condition::Failed { probe_at, .. }, None) => Some(*probe_at),
@@ -207,13 +212,12 @@ impl Channel {
         self.flights.iter().any(|flight| flight.id == id)
     }
 
-    /// The parts of request `id`, unless an earlier request is unanswered and so may have left a gap.
-    pub fn answered(&mut self, id: u64, now: Instant, patience: &mut Patience) -> Option<Vec<Part>> {
+    /// The parts of request `id` and its time, unless an earlier request is unanswered and so may have left a gap.
+    pub fn answered(&mut self, id: u64, now: Instant) -> Option<(Vec<Part>, Duration)> {
         let flight = self.flights.pop_front_if(|flight| flight.id == id)?;
-        patience.observe(now - flight.sent_at);
         self.condition = Condition::Prompt;
         self.is_crowded &= flight.presses;
-        Some(flight.parts)
+        Some((flight.parts, now - flight.sent_at))
     }
 
     /// Gives up on every request in flight, and returns their parts.

@@ -103,7 +103,10 @@ impl Shared {
     fn poll(self: &Arc<Self>) {
         self.is_due.store(false, Release);
         let actions = &mut *self.actions.lock();
-        let deadline = self.writer.lock().poll(Instant::now(), actions);
+        let mut writer = self.writer.lock();
+        writer.departures.round_trip = self.net.round_trip();
+        let deadline = writer.poll(Instant::now(), actions);
+        drop(writer);
         actions.confirms.drain(..).for_each(|(to, id, request)| self.send(to, Lane::Lease, id, &request));
         actions.appends.drain(..).for_each(|(to, id, request)| self.send(to, Lane::Commit, id, &request));
         actions.reports.drain(..).for_each(|(observer, progress)| observer(&progress));

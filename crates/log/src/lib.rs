@@ -21,6 +21,7 @@
 
 mod backing;
 mod channel;
+mod departures;
 mod handle;
 mod health;
 mod quorum;

@@ -16,6 +16,7 @@ use slab::Slab;
 use tokio::time::Instant;
 
 use crate::channel::{Channel, Kind, Part, Patience, Rank, Trouble};
+use crate::departures::Departures;
 use crate::health::Monitor;
 use crate::remains::{Recall, Recalled, Remains};
 use crate::tail::{Common, Seat, Tail};
@@ -61,9 +62,10 @@ pub(crate) struct Writer {
     ranking_applied: u64,
     patience: [Patience; 2],
     next_scan: Option<Instant>,
-    /// Confirmations wait to share the appends' packets, which are what a large cluster runs out of. In one that is
+    /// Requests wait to share packets, which are what a large cluster runs out of. In one that is
     /// a single group, a busy turn writes to every store anyway. See journal/the-logs-cpu.md.
     saves_packets: bool,
+    pub departures: Departures,
     /// See [`crate::Log::hurry`]. It lasts for one poll.
     pub hurries: bool,
     common: Common,
@@ -217,8 +219,12 @@ impl Writer {
         }
         let was_prompt = channel.is_prompt();
         let answered = answer.and_then(|refusals| {
-            let parts = channel.answered(serial, now, &mut self.patience[kind as usize]);
-            Ok((parts.ok_or(Trouble::LostRequest)?, refusals))
+            let (parts, took) = channel.answered(serial, now).ok_or(Trouble::LostRequest)?;
+            self.patience[kind as usize].observe(took);
+            if kind == Kind::Confirm && !link.is_local {
+                self.departures.observe(took, now);
+            }
+            Ok((parts, refusals))
         });
         let (parts, refusals) = match answered {
             Ok((parts, refusals)) => (parts, Some(refusals)),
@@ -273,8 +279,17 @@ impl Writer {
             }
         }
         let (mut deadline, hurries) = (self.next_scan, std::mem::take(&mut self.hurries));
+        let (next_round, serial) = (self.departures.next(now).filter(|_| !hurries), self.serial);
         for (key, link) in &mut self.links {
             for kind in Kind::ALL {
+                if let Some(round) = next_round
+                    && let channel = &link.channels[kind as usize]
+                    && channel.has_small_batch()
+                {
+                    let check = channel.next_check(&self.patience[kind as usize]);
+                    deadline = deadline.into_iter().chain(check).chain([round]).min();
+                    continue;
+                }
                 if self.saves_packets
                     && kind == Kind::Confirm
                     && let Some(departure) = link.shared_departure(now)
@@ -294,6 +309,9 @@ impl Writer {
                 }
                 deadline = deadline.into_iter().chain(channel.deadline(&self.patience[kind as usize])).min();
             }
+        }
+        if self.saves_packets && next_round.is_none() && self.serial > serial {
+            self.departures.departed(now);
         }
         deadline
     }

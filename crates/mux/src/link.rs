@@ -251,11 +251,15 @@ impl Link {
             return;
         }
         state.closing = Closing::No;
-        if self.outbox.queued_bytes() > 0 {
+        let rides = lg_types::trace::RIDE.load(Relaxed) > 0;
+        if self.outbox.backlog() != [0; 2] || !rides && self.outbox.has_unpaced() {
             state.pacing.probe(now);
         }
         if self.outbox.has_unpaced() {
             state.pacing.stamp_this_write();
+            if rides {
+                state.pacing.stamp_if_due(now);
+            }
         }
         let report = state.pacing.report(self.outbox.backlog(), now).map(Header::Report);
         for header in report.into_iter().chain(self.credits_due.drain(..)) {
@@ -270,6 +274,7 @@ impl Link {
             let paced = has_room.then(|| self.outbox.write_paced_frame(out, state.pacing.allowance(), now));
             let Some((class, bytes)) = paced.flatten() else { break };
             state.pacing.sent(class, bytes);
+            lg_types::trace::BULK.fetch_add(bytes, Relaxed);
             state.frames_sent += 1;
         }
         if state.frames_sent > before_messages {
@@ -285,6 +290,7 @@ impl Link {
                 Header::Piece { lane, kind, paced, line, rest } => {
                     self.state.idle_seconds = 0;
                     if paced {
+                        lg_types::trace::BULK.fetch_add(payload.len() as u64, Relaxed);
                         self.state.pacing.received(Class::of(lane), payload.len().max(1) as u64, shared.now);
                     }
                     self.bytes_received[lane as usize] += payload.len() as u64;

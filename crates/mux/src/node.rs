@@ -82,6 +82,8 @@ struct Peer {
 
 /// Starts the task on the current runtime.
 pub(crate) fn start(id: NodeId, boot: u64, wire: impl Wire) -> Net {
+    lg_types::trace::NODE.store(id.0.into(), Relaxed);
+    lg_types::trace::say(format_args!("START"));
     let (commands, command_queue) = Commands::new();
     let news = News::new(commands.bell.clone());
     let (events, event_queue) = mpsc::unbounded_channel();
@@ -161,6 +163,9 @@ impl Node {
             self.write_all();
         }
         self.read_clock();
+        if self.shared.now - began > 50_000 {
+            lg_types::trace::say(format_args!("T {:.0} {}", lg_types::trace::now(), (self.shared.now - began) / 1000));
+        }
         for budgets in &mut self.shared.budgets {
             budgets.inbound.note_turn(self.shared.now - began, self.shared.now);
             budgets.outbound.note_turn(self.shared.now - began, self.shared.now);
@@ -307,6 +312,7 @@ impl Node {
         self.is_behind |= size >= TURN_BYTES;
         // Waiting behind bulk is a queue like any other. Waiting for a processor or for requests is not.
         let behind = self.behind_since.map_or(0, |since| self.shared.now - since);
+        lg_types::trace::WAITED.store(connection.waited(), Relaxed);
         let idle = connection.waited().saturating_sub(behind);
         self.shared.idle = idle.try_into().unwrap_or(u32::MAX);
         let result = input.and_then(|mut input| {

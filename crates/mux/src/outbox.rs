@@ -260,10 +260,6 @@ impl Outbox {
         [lease + commit, exchange + background]
     }
 
-    pub fn queued_bytes(&self) -> usize {
-        self.lanes.iter().map(|queue| queue.paced_bytes + queue.unpaced_bytes).sum()
-    }
-
     /// The kind and unsent bytes of each message that is in line.
     pub fn messages(&self) -> impl Iterator<Item = (Kind, usize)> {
         let lines = self.lanes.iter().flat_map(|queue| &queue.lines);

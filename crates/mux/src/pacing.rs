@@ -55,6 +55,8 @@ pub(crate) struct Pacing {
     pub ping: bool,
     must_stamp: bool,
     probed_at: u64,
+    /// When a report last told the peer a lag.
+    answered_at: u64,
     /// When a report or paced bytes were last read.
     read_at: u64,
 }
@@ -155,8 +157,8 @@ impl Pacing {
         }
     }
 
-    /// Times the path now and then, along with messages that are leaving anyway. A connection's first
-    /// round trip is not enough, because it often meets a crowd of other handshakes.
+    /// Times the path now and then while bulk waits. A connection's first round trip is not enough, because it
+    /// often meets a crowd of other handshakes.
     pub fn probe(&mut self, now: u64) {
         if now - self.probed_at >= PROBE_MICROS {
             (self.probed_at, self.ping) = (now, true);
@@ -170,6 +172,11 @@ impl Pacing {
             let (told, heard) = (self.told.counts[class], self.heard.counts[class]);
             told.wanted > heard.received || heard.wanted > self.flows[class].received
         });
+    }
+
+    /// Times the path of small messages without a packet for that: each end stamps its writes until it has answered one of the other's.
+    pub fn stamp_if_due(&mut self, now: u64) {
+        self.must_stamp |= now - self.answered_at >= PROBE_MICROS;
     }
 
     /// How many paced bytes may be written now.
@@ -196,6 +203,7 @@ impl Pacing {
         }
         let fresh = self.lag.filter(|(.., at)| now - at < FRESH_MICROS);
         let (lag, idle) = fresh.map_or((None, 0), |(lag, idle, _)| (Some(lag), idle));
+        self.answered_at = if lag.is_some() { now } else { self.answered_at };
         let ping = std::mem::take(&mut self.ping);
         self.heard.ping = false;
         self.told = Report { counts, stamp: now, lag, idle, ping };

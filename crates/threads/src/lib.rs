@@ -14,6 +14,7 @@ pub mod quota;
 mod relay;
 pub mod seats;
 mod sleeper;
+pub mod trace;
 
 pub use cores::{local_nodes, own_cores, times_run_and_queued};
 pub use quota::keep_pace;

@@ -163,6 +163,8 @@ impl Session {
             Errand::Renew => {
                 let started = Instant::now();
                 let live = self.live_among(Route { lane: Lane::Lease, ..route }, leases, renew).await;
+                let took = started.elapsed().as_secs_f64() * 1e3;
+                lg_types::trace::say(format_args!("G {:.0} {took:.0}", lg_types::trace::now() - took));
                 self.gateway.host.meters.renewals.record(started.elapsed());
                 live
             }

@@ -29,12 +29,14 @@ impl Gateway {
         mut request: Request<O>,
     ) -> Result<Response<O::Output>, NetError> {
         let (owner, began, patience) = (tablet.owner.node, Instant::now(), self.renewals.patience(SLACK));
+        let (id, sent) = (request.clock.0 % (1 << 40), lg_types::trace::now());
         let direct = self.net.call(owner, Lane::Lease, &request);
         let copies = async move {
-            sleep(patience).await;
+            sleep(patience * (1 + 100 * lg_types::trace::NO_HEDGE.load(std::sync::atomic::Ordering::Relaxed) as u32)).await;
             request.forward = Some((owner, Lane::Lease));
             let mut copies = FuturesUnordered::new();
             for relay in self.relays(tablet) {
+                lg_types::trace::COPIES.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
                 copies.push(self.net.call(relay, Lane::Lease, &request));
                 if let Ok(Some(Ok(answer))) = timeout(patience, copies.next()).await {
                     return Some(answer);
@@ -42,11 +44,15 @@ impl Gateway {
             }
             copies.filter_map(|answer| ready(answer.ok())).next().await
         };
-        let answer = tokio::select! {
+        let (answer, via) = tokio::select! {
             biased;
-            answer = direct => answer?,
-            Some(answer) = copies, if owner != self.host.node => answer,
+            answer = direct => (answer?, 0),
+            Some(answer) = copies, if owner != self.host.node => (answer, 1),
         };
+        let took = lg_types::trace::now() - sent;
+        if took > 60.0 || self.host.random() % 16 == 0 {
+            lg_types::trace::say(format_args!("L {id:x} {sent:.0} {took:.0} {} {via} {}", owner.0, u8::from(tablet.is_open())));
+        }
         self.renewals.observe(began.elapsed(), SLACK);
         Ok(answer)
     }

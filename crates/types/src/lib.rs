@@ -17,6 +17,7 @@ mod say;
 mod seldom;
 mod shrink;
 pub mod warrant;
+pub use lg_threads::trace;
 
 pub use clock::{Clock, Timestamp, Token, WallClock, YEAR};
 pub use error::{Broken, Error, Result, SqlState};

@@ -113,6 +113,7 @@ impl LongLeases {
     pub async fn stop(self) -> Renewals {
         self.stop.send_replace(true);
         self.holders.join_all().await;
+        lg_types::trace::flush();
         std::mem::take(&mut self.renewals.lock())
     }
 }
@@ -167,7 +168,9 @@ impl Holder {
                 () = sleep_until(due) => {}
                 _ = stop.wait_for(|&stop| stop) => return false,
             }
+            let (sent, late) = (lg_types::trace::now(), due.elapsed().as_millis());
             let renewed = tokio::time::timeout(10 * PERIOD, client.query("SELECT lease_renew()", &[])).await;
+            lg_types::trace::say(format_args!("C {sent:.0} {late} {:.0} {}:{}", lg_types::trace::now() - sent, self.url.host, self.url.port));
             let broken = matches!(&renewed, Ok(Err(error)) if error.state == SqlState::CONNECTION_FAILURE);
             let held = matches!(renewed, Ok(Ok(answer)) if answer.only_row().and_then(|row| row.get(0)) == Ok(self.leases));
             let pulse = *self.pulse.lock();

@@ -196,6 +196,11 @@ impl Node {
 
     fn accept_renewal(&self, call: Option<(Request<Renew>, Answering<Renew>)>) {
         let Some((request, reply)) = self.admit(call, |_| false) else { return };
+        let (id, came, waited) = (request.clock.0 % (1 << 40), lg_types::trace::now(), lg_types::trace::WAITED.load(std::sync::atomic::Ordering::Relaxed) / 1000);
+        let reply = move |result: Reply<Renew>| {
+            lg_types::trace::say(format_args!("O {id:x} {came:.0} {waited} {:.0} {}", lg_types::trace::now() - came, u8::from(result.is_ok())));
+            reply(result)
+        };
         if let Some(parting) = self.parting(request.tablet, request.epoch)
             && let Some(live) = parting.renew(&request.op)
         {
