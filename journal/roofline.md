@@ -273,7 +273,7 @@ A check before the builds found the host quiet, and we wrongly took that to last
 
 ## 0.6.0
 
-A plain build takes 327 to 380 µs an update and peaks at 53,000 to 62,000 a second, [on 3 million rows](../docs/performance.md#a-later-build-on-fewer-rows). That is where it was.
+A plain build takes 351 to 371 µs an update and peaks at 56,000 to 59,000 a second, [at full size](../docs/performance.md#the-current-build). That is where it was.
 At 50,000 a second everything but joins takes 26 of 32 cores, and joins would need 6.8 more. At 40,000, nine of 24 are calls to send and receive.
 [The ceiling](the-ceiling-of-joins.md) has the profiles, and bounds the changes that were left at about two cores together.
 

@@ -96,6 +96,26 @@ The backlog drains only by what the cluster has to spare, which is 0.3 s a secon
 So a p99 that is taken from the third or fifth second on mostly measures that spare capacity, and a few percent of CPU move it tenfold. [One codegen unit](shipped-build.md#optimizing-the-plain-build-too-not-kept) did that to the same code.
 That could be all of the difference from 0.5.0. We read the changes to cuts and moves since then and found no new fixed wait, but did not trace the two side by side.
 
+## Two builds on fewer rows
+
+Plain builds of `6c18444e` and `3d8c92a4` took turns three times on an EPYC (Zen 3), by [the usual method](../docs/performance.md#against-050) but with `--shipments 3000000`, 8 s at each rate, and 5 s saturated after `--warmup 2`.
+No answer was wrong, and no lease was lost. The host was busy during the first pair.
+
+| | `6c18444e` | `3d8c92a4` |
+|---|--:|--:|
+| 35,000 a second beside joins: p99, ms | 91; 138; 41 | 59; 43; 43 |
+| Renewal p99 then, ms | 37; 19; 14 | 20; 14; 40 |
+| Joins' speed then, % | 19; 31; 30 | 19; 26; 33 |
+| 50,000 a second beside joins: p99, ms | 2,245; 63; 55 | 301; 114; 52 |
+| Renewal p99 then, ms | 32; 43; 23 | 23; 93; 15 |
+| Joins' speed then, % | 9; 16; 18 | 7; 15; 19 |
+| A join alone, s | 0.32; 0.31; 0.32 | 0.33; 0.31; 0.30 |
+| Saturated without joins, a second | 45,300; 57,300; 66,400 | 52,600; 61,900; 59,600 |
+| CPU for each then, µs | 412; 363; 317 | 380; 327; 344 |
+| The host kept the cores waiting, s | 102; 3; 1 | 49; 1; 1 |
+
+The two cannot be told apart. [Runs at full size](../docs/performance.md#the-current-build) have replaced these.
+
 ## Wrong guesses
 
 - That encryption was what bulk costs the core thread.
