@@ -6,6 +6,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use lg_types::Host;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -146,7 +147,7 @@ impl Ring {
     pub async fn make_room(&self) -> io::Result<bool> {
         let has_room = || self.offset + BLOCK <= self.file_bytes || !self.spares.borrow().names.is_empty();
         if !has_room() {
-            create_spare(&*self.disk, self.file_bytes, &self.spares).await?;
+            create_spare(&*self.disk, self.zeros(), &self.spares).await?;
         }
         Ok(has_room())
     }
@@ -196,9 +197,14 @@ impl Ring {
         Ok(true)
     }
 
+    fn zeros(&self) -> Bytes {
+        vec![0; self.file_bytes].into()
+    }
+
     /// Keeps a file ready for [`Ring::write`], and deletes a surplus. It ends only if the disk fails.
     pub fn keep_spares(&self) -> impl Future<Output = io::Result<()>> + use<> {
-        let (disk, file_bytes, spares) = (self.disk.clone(), self.file_bytes, self.spares.clone());
+        // Made once, since this task is on the core thread and a growing journal takes dozens of files a second.
+        let (disk, zeros, spares) = (self.disk.clone(), self.zeros(), self.spares.clone());
         async move {
             loop {
                 let _ = spares
@@ -206,7 +212,7 @@ impl Ring {
                     .wait_for(|spares| !(1..=KEPT_SPARES).contains(&spares.names.len()))
                     .await;
                 if spares.borrow().names.is_empty() {
-                    create_spare(&*disk, file_bytes, &spares).await?;
+                    create_spare(&*disk, zeros.clone(), &spares).await?;
                     continue;
                 }
                 remove_surplus(&*disk, &spares).await?;
@@ -215,9 +221,9 @@ impl Ring {
     }
 }
 
-async fn create_spare(disk: &dyn Disk, file_bytes: usize, spares: &watch::Sender<Spares>) -> io::Result<()> {
+async fn create_spare(disk: &dyn Disk, zeros: Bytes, spares: &watch::Sender<Spares>) -> io::Result<()> {
     let name = format!("{DIR}/{:06}", spares.borrow().next_number);
-    if has_room(disk.write(&name, 0, vec![0; file_bytes].into()).await)? {
+    if has_room(disk.write(&name, 0, zeros).await)? {
         disk.sync(&name).await?;
         spares.send_modify(|spares| {
             spares.names.push(name);

@@ -24,6 +24,9 @@ const ARENAS: usize = 64;
 /// Over this time a lowered arena gives its freed memory back, unless the node is short of it. A query's tables land on
 /// other threads each time, so with the usual 10 s, queries that ran back to back took half their pages afresh.
 const KEPT_MS: isize = 60_000;
+/// Blocks up to this size lie in slabs, and so move to grow. jemalloc's `realloc` would first look up their size in a
+/// tree that is seldom cached, which the quick paths for allocating and freeing do not (journal/the-core-threads-share.md).
+const SLAB_BYTES: usize = 14 << 10;
 /// Strays gather for this long, so that few of them cost a wake-up.
 const GATHER: Duration = Duration::from_millis(2);
 
@@ -63,13 +66,13 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         // SAFETY: as above, and both blocks have room for what is copied.
         unsafe {
-            if !is_stray(block) {
+            if size.max(layout.size()) > SLAB_BYTES && !is_stray(block) {
                 return Jemalloc.realloc(block, layout, size);
             }
             let moved = Jemalloc.alloc(Layout::from_size_align_unchecked(size, layout.align()));
             if !moved.is_null() {
                 moved.copy_from_nonoverlapping(block, size.min(layout.size()));
-                leave(block);
+                self.dealloc(block, layout);
             }
             moved
         }
