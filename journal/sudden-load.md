@@ -33,3 +33,23 @@ Letting the leader choose the pieces was only argued. It knows the cluster's tru
 ## The cost
 
 The main job now has about 140 tablets after 20 s where it had 125, since some pieces are cut from the cold part of a hot tablet. They merge again later.
+
+## One round, and a quicker one
+
+The main job still began with [a backlog of 0.6 to 0.9 s](the-ceiling-of-joins.md#the-backlog-after-loading). A real cluster's log showed that the first round moved only 13 of 24 pieces.
+A node could have 32 moves under way while it had over twice its due, and 4 otherwise. That was judged after each move, so shedding stopped at 2.3 times the mean. Near the cluster's peak no node can serve that,
+and the backlog grew for two more rounds. Now a node that begins a round so loaded sheds all its excess in it.
+
+This is the fullest owner's share on the paused clock, with 8 nodes and 512 clients.
+
+| After ms | 200 | 250 | 300 | 400 | 500 |
+|---|--:|--:|--:|--:|--:|
+| As it was | 1 | 1 | 0.26 | 0.26 | 0.13 |
+| Only shedding all in one round | 1 | 1 | 0.13 | 0.13 | 0.13 |
+| Only full windows of 50 ms, not 100 | 1 | 0.24 | 0.25 | 0.25 | 0.13 |
+| **Both** | 1 | 0.13 | 0.13 | 0.13 | 0.13 |
+
+**A tablet that swamps its node also splits without a flush,** if its log is under 2 MiB and the link carries that in 50 ms. Two windows of such a load make a log that used to be flushed first: six synced files, and
+more for a running join's snapshot. Writers could add 2 MiB during that flush, so the longest pause is what it was. The paused clock cannot show this gain, and it was not timed alone.
+
+Cutting a fresh load's tail in advance was only argued. Nothing says which keys will be hot. Halving towards the end would still leave one owner half of any hot tail, and quiet pieces are joined again within 20 s.

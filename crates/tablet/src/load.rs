@@ -10,6 +10,8 @@ use tokio::time::Instant;
 
 /// A window ends at the first tick after this.
 const LEAST_WINDOW: Duration = Duration::from_millis(100);
+/// Or after this, if it has all its samples.
+const LEAST_FULL_WINDOW: Duration = Duration::from_millis(50);
 /// Enough to cut 32 pieces that differ by about a fifth.
 const SAMPLES: usize = 2048;
 const LEAST_SAMPLES: usize = 96;
@@ -57,7 +59,7 @@ impl Load {
 
     /// When its window can end, if that has all the samples that it needs. A sudden load queues up until it is cut.
     pub fn early_end(&self) -> Option<Instant> {
-        (self.requests >= SAMPLES).then(|| self.since + LEAST_WINDOW)
+        (self.requests >= SAMPLES).then(|| self.since + LEAST_FULL_WINDOW)
     }
 
     pub fn count(&mut self, key: &Key, now: Instant) {
@@ -82,7 +84,7 @@ impl Load {
 
     pub fn tick(&mut self, now: Instant) {
         let elapsed = now - self.since;
-        if elapsed < LEAST_WINDOW {
+        if now < self.early_end().unwrap_or(self.since + LEAST_WINDOW) {
             return;
         }
         if 8 * std::mem::take(&mut self.parted) > self.requests {
@@ -183,6 +185,19 @@ mod tests {
                     load.keep_together(keys.iter());
                 }
                 load.tick(load.since + LEAST_WINDOW);
+            }
+            assert_eq!(load.cuts(2).is_some(), is_cut);
+        }
+    }
+
+    #[test]
+    fn only_full_windows_end_early() {
+        for (requests, is_cut) in [(SAMPLES, true), (SAMPLES - 1, false)] {
+            let mut load = Load::new(0.0);
+            let start = load.since;
+            for window in 1..=2 {
+                (0..requests).for_each(|n| load.count(&n.to_be_bytes()[..].into(), start));
+                load.tick(start + LEAST_FULL_WINDOW * window);
             }
             assert_eq!(load.cuts(2).is_some(), is_cut);
         }

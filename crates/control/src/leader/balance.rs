@@ -114,6 +114,9 @@ struct Share<'a> {
     moving: usize,
     /// How long it has had too many requests.
     busy_for: Duration,
+    /// It began the round with more than twice its due of requests. It then sheds all the excess in that round, since
+    /// twice its due is more than a node of a busy cluster can serve.
+    is_swamped: bool,
 }
 
 impl Balancer {
@@ -210,6 +213,7 @@ impl Balancer {
             let since = earlier.get(&node).copied().unwrap_or(now);
             self.busy_since.insert(node, since);
             share.busy_for = now - since;
+            share.is_swamped = share.weight[LOAD] > 2 * limit;
         }
     }
 
@@ -331,7 +335,8 @@ fn level(shares: &mut BTreeMap<NodeId, Share>, by: usize, moves: &mut Vec<Move>)
         }
         let (gap, source) = (most - least, shares.get_mut(&from).expect("ranked from shares"));
         let is_passing = by == LOAD && source.busy_for < LASTING[usize::from(gap <= usual_load)];
-        let part = WORTHWHILE_PART[usize::from(most > 2 * limit)];
+        let is_far_over = most > 2 * limit || by == LOAD && source.is_swamped;
+        let part = WORTHWHILE_PART[usize::from(is_far_over)];
         // Bytes have no such floor, since a node may have thousands of tablets that are all alike.
         let negligible = if by == LOAD { gap / 1000 } else { 0 };
         let lightest = if is_passing { gap.max(usual_load) / part } else { negligible };
@@ -340,7 +345,7 @@ fn level(shares: &mut BTreeMap<NodeId, Share>, by: usize, moves: &mut Vec<Move>)
         };
         let candidates = source.movable.iter().enumerate().filter(|(_, (_, weight))| helps(weight));
         let best = candidates.min_by_key(|(_, (_, weight))| weight[by].abs_diff(gap / 2));
-        let at_once = MOVES_AT_ONCE[usize::from(most > 2 * limit)];
+        let at_once = MOVES_AT_ONCE[usize::from(is_far_over)];
         let Some((index, _)) = best.filter(|_| source.moving < at_once) else { continue };
         let (tablet, weight) = source.movable.swap_remove(index);
         source.moving += 1;
@@ -399,3 +404,6 @@ impl Leader {
         troubled.flat_map(|tablet| &tablet.group).copied().collect()
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -60,3 +60,9 @@ async fn a_heavy_load_has_left_its_first_node_within_half_a_second() {
     let share = busiest_share(8, 256, 1000.0, SECOND / 2).await;
     assert!(share < 0.3, "{share}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_heavier_one_is_even_after_one_round_of_cuts_and_moves() {
+    let share = busiest_share(8, 512, 1000.0, SECOND * 3 / 10).await;
+    assert!(share < 1.5 / 8.0, "{share}");
+}

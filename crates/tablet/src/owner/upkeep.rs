@@ -36,6 +36,9 @@ const SHORT_LOG: u64 = 256 << 10;
 /// copying it would stop reads and renewals for seconds.
 const LAST_GROWTH: u64 = 2 << 20;
 
+/// A split that relieves a node copies as much without a flush, if the link carries it within this time.
+const QUICK_COPY: Duration = Duration::from_millis(50);
+
 /// The bytes of log that a flush allows a large prepare for each second, and the most that it waits for one. Writers
 /// wait for the flush, and give up after twice as long.
 const SAVED_A_SECOND: u64 = 16 << 20;
@@ -47,6 +50,9 @@ const FREEZE_ROUNDS: usize = 3;
 /// Bounds how many tablets load may cut a table into, for each node, and one tablet into at once.
 const MAX_LOAD_SPLITS: usize = 512;
 const MAX_PIECES: usize = 32;
+
+/// A tablet swamps its node with this many times the node's other load.
+const SWAMPING: f32 = 4.0;
 
 /// How often a merge looks for a moment when no transaction holds a lease, and for how many looks.
 const LULL_POLL: Duration = Duration::from_millis(2);
@@ -74,13 +80,17 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
                 && tablet.unwritten_for() > shrunk(quiet_before_flush(tablet), Duration::ZERO);
             let change = wanted_change(node, slot, tablet, wish.as_ref());
             let is_ending = change.is_some() || matches!(wish, Some(Wish::Join(_)));
-            let enough = if is_ending { SHORT_LOG.min(tablet.flush_after) } else { tablet.flush_after };
+            let enough = match change {
+                Some(Change::Split(_)) if splits_unflushed(node, tablet) => LAST_GROWTH,
+                _ if is_ending => SHORT_LOG,
+                _ => u64::MAX,
+            };
             let is_crowded = free_memory(tablet, flushed_at);
             let is_due = idle
                 || is_crowded
                 || tablet.logged_rows.hold_up_a_load()
                 || tablet.cannot_flush
-                || tablet.log_growth() >= enough;
+                || tablet.log_growth() >= enough.min(tablet.flush_after);
             let flush = is_due && !has_large_fresh_prepare(tablet);
             tablet.write_limit = (flush && change.is_some()).then(|| tablet.saving.appended() + LAST_GROWTH);
             (flush, tablet.snapshots_to_freeze(false).next().is_some(), change)
@@ -133,6 +143,13 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
             sleep(RETRY_DELAY).await;
         }
     }
+}
+
+/// Requests pile up at a tablet that has most of its node's load, for longer during a flush than during a copy.
+fn splits_unflushed(node: &Node, tablet: &Tablet) -> bool {
+    let other_load = node.requests_per_second.load(Relaxed) as f32 - tablet.load.per_second;
+    tablet.load.sustained() > SWAMPING * other_load.max(node.config.split_rate)
+        && node.net.time_to_send(tablet.log_growth()) <= QUICK_COPY
 }
 
 /// Deletions and retired tables free space only once they are flushed, and so do the logs in a full store.

@@ -167,6 +167,10 @@ impl Cluster {
         self.stores.lock().values().map(Store::held_bytes).max().unwrap()
     }
 
+    pub fn segment_bytes_written(&self) -> u64 {
+        self.hosts.lock().iter().map(|host| host.meters.segment_bytes_written.get()).sum()
+    }
+
     pub fn storage(&self, node: NodeId) -> Arc<Storage> {
         self.running.lock()[&node].1.clone()
     }

@@ -10,7 +10,7 @@ use lg_txn::{Locking, Reading, Table, Terms};
 use lg_types::cluster::Wish;
 use lg_types::{KeyRange, Mode, NodeId, Result, Span, SqlState};
 use lg_value::Change;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::*;
 
@@ -48,6 +48,25 @@ async fn a_hot_range_splits_but_a_hot_key_does_not() {
     let starts: Vec<_> = c.tablets().iter().map(|tablet| tablet.range.start.clone()).collect();
     assert!(starts.len() >= 3 && starts[1] > key(9900), "{starts:?}");
     assert_eq!(total(&c).await.unwrap(), added);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_tablet_that_swamps_its_node_splits_without_flushing_a_long_log() {
+    for (split_rate, flushes) in [(200.0, false), (1000.0, true)] {
+        let c = Cluster::with(Config { split_rate, ..Config::default() }).await;
+        c.load(0..20_000, 1).await;
+        let split = async {
+            while c.tablets().len() == 1 {
+                sleep(SECOND / 1000).await;
+            }
+            c.segment_bytes_written()
+        };
+        let (added, written) =
+            tokio::join!(hammer(&c, 2 * SECOND, |rng| rng.i64(0..20_000)), timeout(2 * SECOND, split));
+        assert_eq!(written.unwrap() > 0, flushes, "{split_rate}");
+        c.kill(c.owner());
+        assert_eq!(total(&c).await.unwrap(), 20_000 + added);
+    }
 }
 
 #[tokio::test(start_paused = true)]
