@@ -16,7 +16,7 @@ These entries overrule each other in places. This is what stands.
 
 | Question | What stands | Entries, oldest first |
 |---|---|---|
-| What could an update cost? | A budget for each stage, beside today's cost | [first-version](first-version.md), [hot-path](hot-path.md), [roofline](roofline.md) |
+| What could an update cost? | A budget for each stage, beside today's cost | [first-version](first-version.md), [hot-path](hot-path.md), [roofline](roofline.md), [the-core-threads-share](the-core-threads-share.md) |
 | What limits 200 machines? | Round trips, packets, and the few machines whose hosts withhold their cores | [where-the-time-goes](where-the-time-goes.md) |
 | Does the main job run on a large history? | On 50 machines, yes. The entry has the recipe for 200 | [run-at-full-size](run-at-full-size.md) |
 | Who is in the slowest 1%? | Ranges, and the first second of a sudden load | [the-tail](the-tail.md), [the-slowest-updates](the-slowest-updates.md) |

@@ -18,7 +18,7 @@ This is `a3a542b4`, optimized but with overflow checks, saturated without joins 
 | Requests' steps, of which rows are 7, and cold rows 4 | 19 |
 | What follows a save or a confirmation | 7 |
 | The log's writer, and its answers | 7 |
-| Handing replies to callers | 4 |
+| Handing replies to sessions | 2 |
 | Waiting for events | 6 |
 | Over all of these: copies; the allocator; clocks | 6; 5; 1.5 |
 
