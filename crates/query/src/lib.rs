@@ -87,6 +87,8 @@ pub struct Request {
     pub joins_in_place: bool,
     /// `leasegrid.lost_workers`, for tests: after each of so many batches, the query goes on without one of its nodes.
     pub lost_workers: u8,
+    /// Its session runs the statement again if the query fails with `SNAPSHOT_TOO_OLD` before its first row.
+    pub may_start_again: bool,
     /// For [`Engine::running`].
     pub text: Arc<str>,
     pub role: String,
@@ -112,6 +114,11 @@ pub struct Query {
 }
 
 impl Query {
+    /// See [`Request::may_start_again`].
+    pub fn allow_new_start(&mut self) {
+        self.request.may_start_again = true;
+    }
+
     pub fn is_of(&self, part: &Arc<Part>) -> bool {
         Arc::ptr_eq(&self.part, part)
     }
@@ -144,6 +151,9 @@ pub trait Snapshot: Send + Sync + 'static {
 
     /// The transaction's own writes from before the statement, sorted by key. `None` deletes.
     fn unsaved_writes(&self, table: TableId, range: &KeyRange) -> Vec<(Key, Option<Row>)>;
+
+    /// Nothing more will be read from it, so owners need not keep it.
+    fn give_up(&self);
 }
 
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]

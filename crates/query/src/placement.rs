@@ -13,7 +13,7 @@ use crate::exchange::split::MAX_BUFFERED;
 use crate::hash::Keys;
 use crate::operator::ScanWork;
 use crate::optimize::{Estimator, Width};
-use crate::plan::{Homes, Op, Plan, Stored};
+use crate::plan::{Homes, Op, Plan, Route, Stored};
 use crate::replan::reads_all_first;
 use crate::site::Roster;
 use crate::statement::Located;
@@ -167,6 +167,8 @@ pub struct Memory {
     pub broadcast_bytes: usize,
     /// Whether it may come from the part that is kept for short queries.
     pub is_short: bool,
+    /// By all nodes together.
+    pub shuffled_bytes: f64,
 }
 
 pub fn memory(plan: &Plan, estimator: &Estimator, roster: &Roster) -> Memory {
@@ -197,7 +199,9 @@ pub fn memory(plan: &Plan, estimator: &Estimator, roster: &Roster) -> Memory {
         }
     }
     let handled: f64 = plan.nodes().into_iter().map(|node| estimator.bytes(node).max(8.0 * node.rows)).sum();
+    let is_shuffle = |node: &&Plan| matches!(node.op, Op::Exchange(Route::Hash { .. }));
     Memory {
+        shuffled_bytes: plan.nodes().into_iter().filter(is_shuffle).map(|node| estimator.bytes(node)).sum(),
         buffer_bytes: buffers as usize,
         table_bytes: (tables + broadcasts) as usize,
         broadcast_bytes: broadcasts as usize,

@@ -1,4 +1,4 @@
-//! Counts a role's connections, or its running queries, across the cluster (journal/fair-shares.md).
+//! Counts a role's connections, its running queries, or its large shuffles, across the cluster (journal/fair-shares.md).
 //!
 //! One live node keeps each role's count, which is of the streams that are open to it. So a place is free again however
 //! its holder ends. When the keeper changes, each holder tells the next, which takes it in whatever the limit.
@@ -10,6 +10,7 @@ use std::time::Duration;
 use lg_catalog::Oid;
 use lg_mux::{Lane, Net, Open, Receiver, Sender};
 use lg_types::cluster::{ClusterMap, Control};
+use lg_types::release::Version;
 use lg_types::{HashMap, NodeId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,10 @@ const ASK_AGAIN: Duration = Duration::from_millis(100);
 const HOLDERS_FIRST: Duration = Duration::from_millis(500);
 /// A client may close a connection and open the next at once, and the keeper hear of the two in either order.
 const LEAVING_TIME: Duration = Duration::from_millis(200);
+/// A shuffle may run for hours, so it counts for no longer than this.
+const SHUFFLE_TERM: Duration = Duration::from_secs(30);
+/// Its line only spares the cluster, so it does without once it has failed to reach a keeper this often.
+const SHUFFLE_TRIES: usize = 50;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Counted {
@@ -31,6 +36,12 @@ pub enum Counted {
     Connections(Oid),
     /// One past the limit waits.
     Queries(Oid),
+    /// The same, but a place lapses. Short ones wait only for each other.
+    Shuffles { role: Oid, are_short: bool },
+}
+
+impl Counted {
+    pub const SINCE: Version = 6;
 }
 
 /// Since version 6. The answer says whether the place was given.
@@ -65,7 +76,7 @@ struct Count {
 }
 
 fn keeper(map: &ClusterMap, counted: Counted) -> Option<NodeId> {
-    let (Counted::Connections(role) | Counted::Queries(role)) = counted;
+    let (Counted::Connections(role) | Counted::Queries(role) | Counted::Shuffles { role, .. }) = counted;
     let live = map.nodes.values().filter(|node| node.state.is_live()).map(|node| node.id);
     // Rendezvous hashing, by a rule that every release can repeat.
     live.max_by_key(|node| (u64::from(role) << 16 | u64::from(node.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15))
@@ -82,7 +93,7 @@ impl Places {
         places
     }
 
-    /// `None` if `limit` connections have one already. Dropping the future leaves the line.
+    /// `None` if `limit` connections have one already, or a shuffle is to do without. Dropping the future leaves the line.
     pub async fn take(self: &Arc<Self>, counted: Counted, limit: u32) -> Option<Place> {
         let (place, given) = self.spawn(Take { counted, limit });
         given.await.ok().map(|()| place)
@@ -101,7 +112,11 @@ impl Places {
 
     async fn hold(self: Arc<Self>, mut take: Take, tell: oneshot::Sender<()>) {
         let (mut maps, mut tell, counted) = (self.control.watch(), Some(tell), take.counted);
-        loop {
+        let is_shuffle = matches!(counted, Counted::Shuffles { .. });
+        for tries in 0.. {
+            if is_shuffle && (tell.is_none() || tries == SHUFFLE_TRIES) {
+                return;
+            }
             let node = keeper(&self.control.map(), counted).unwrap_or(self.net.id());
             let (_stream, mut answers) = self.net.open(node, Lane::Commit, &take);
             let is_refused = async {
@@ -134,11 +149,16 @@ impl Places {
         let serve = async {
             let is_given = match take.counted {
                 Counted::Connections(_) => tokio::time::timeout(LEAVING_TIME, turn).await.is_ok(),
-                Counted::Queries(_) => turn.await.is_ok(),
+                Counted::Queries(_) | Counted::Shuffles { .. } => turn.await.is_ok(),
             };
             if answer.send(encode(&is_given)).await.is_ok() && is_given {
                 // The map shows a paused node as down long before its connection breaks.
-                let _ = self.control.watch().wait_for(|map| !map.state(from).is_live()).await;
+                let mut maps = self.control.watch();
+                let is_down = maps.wait_for(|map| !map.state(from).is_live());
+                match take.counted {
+                    Counted::Shuffles { .. } => drop(tokio::time::timeout(SHUFFLE_TERM, is_down).await),
+                    _ => drop(is_down.await),
+                }
             }
         };
         tokio::select! {

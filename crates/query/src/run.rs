@@ -167,7 +167,7 @@ async fn take_place(statement: &Statement) -> Result<Option<Arc<Place>>> {
     let Quota { role, max_queries: Some(limit), place, .. } = &statement.request.quota else {
         return Ok(None);
     };
-    let mut shared = place.lock().await;
+    let mut shared = place.shared.lock().await;
     if let Some(place) = shared.upgrade() {
         return Ok(Some(place));
     }

@@ -29,11 +29,17 @@ pub struct Quota {
     pub share: u32,
     /// How many of the role's sessions may have workers at once.
     pub max_queries: Option<u32>,
-    pub place: SessionPlace,
+    pub place: Arc<SessionPlace>,
 }
 
-/// A session's queries and cursors share one place, so that none waits for another.
-pub type SessionPlace = Arc<tokio::sync::Mutex<Weak<Place>>>;
+/// What a session has in its role's lines.
+#[derive(Default)]
+pub struct SessionPlace {
+    /// Its queries and cursors share one place, so that none waits for another.
+    pub(crate) shared: tokio::sync::Mutex<Weak<Place>>,
+    /// From a query that has waited for it, to that statement's next attempt.
+    pub(crate) turn: parking_lot::Mutex<Option<Place>>,
+}
 
 impl Quota {
     pub(crate) fn claim(&self, is_short: bool) -> Claim {

@@ -8,6 +8,7 @@ mod locate;
 mod receipts;
 mod rehearse;
 mod slices;
+mod turn;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -30,6 +31,7 @@ use crate::memory::Budget;
 use crate::optimize::{self, Doubts, Estimator, ScanFacts, Width};
 use crate::part::{Common, Holds, Reading};
 use crate::placement;
+use crate::places::Place;
 use crate::plan::{Held, Homes, Names, Op, Plan, Rooted, Scan, Source};
 use crate::run::{Run, Staged};
 use crate::schedule::Tasks;
@@ -50,6 +52,10 @@ pub struct Statement {
     /// Other queries wait for what this one holds.
     pub is_wanted: SetOnce<()>,
     snapshot: Arc<dyn Snapshot>,
+    /// Its place among its role's large shuffles, until it has given a row.
+    turn: Mutex<Option<Place>>,
+    /// See [`Request::may_start_again`]. That ends with its first row.
+    may_start_again: AtomicBool,
     names: Names,
     /// Its nested queries keep to the gateway's node.
     nests_at_home: AtomicBool,
@@ -81,7 +87,10 @@ impl Statement {
     ) -> Arc<Statement> {
         let budget = engine.memory.unreserved(request.quota.claim(false));
         let (progress, given, held_memory) = (Arc::default(), Holds::default(), budget.reservation());
+        let (turn, may_start_again) = (request.quota.place.turn.lock().take(), request.may_start_again);
         Arc::new(Statement {
+            turn: turn.into(),
+            may_start_again: may_start_again.into(),
             engine,
             tasks,
             part,

@@ -60,7 +60,9 @@ impl Steps {
 
 /// Returns some nodes once they have cost the gateway's `site` more than a new start would. Its statement has left
 /// `avoided` others already, and leaves no more than a quarter.
-pub async fn watch(site: Arc<Site>, avoided: usize) -> Vec<NodeId> {
+///
+/// Among hundreds of nodes some are always slow. So once it has left any, a run gets twice the time that earlier ones have `wasted`.
+pub async fn watch(site: Arc<Site>, avoided: usize, wasted: Duration) -> Vec<NodeId> {
     let (engine, sites, started) = (&site.engine, site.roster.worker_sites(), Instant::now());
     if sites.len() < LEAST_SITES.max(3 * avoided + 3) || engine.host.active_version() < ReadSteps::SINCE {
         return pending().await;
@@ -77,7 +79,8 @@ pub async fn watch(site: Arc<Site>, avoided: usize) -> Vec<NodeId> {
             continue;
         }
         note_latecomers(&site, &answers, pause).await;
-        if of_most(&answers, |own| own.steps.stretch()) >= OVERLOADED && elapsed < EVENED_OUT {
+        let is_overloaded = of_most(&answers, |own| own.steps.stretch()) >= OVERLOADED;
+        if is_overloaded && elapsed < EVENED_OUT || avoided > 0 && elapsed < 2 * wasted {
             continue;
         }
         let starved = far_behind(&answers, elapsed);

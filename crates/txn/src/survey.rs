@@ -16,8 +16,9 @@ use crate::{Gateway, Snapshot, Table};
 
 /// With more tablets than this for each node, their ceilings cost far more than a change of the map.
 const WIDE: usize = 4;
-/// Without a leader, tablets save their own ceilings after all.
-const COVER_WITHIN: Duration = Duration::from_millis(100);
+/// Without a leader, tablets save their own ceilings after all. That loads a cluster which may only be slow, so a scan
+/// first waits this long for each tablet that a node has of it.
+const COVER_WITHIN: Duration = Duration::from_millis(25);
 
 impl Gateway {
     pub async fn plan_scan(
@@ -82,12 +83,13 @@ impl Gateway {
     /// Most tablets of a wide scan are cold, and each would save a ceiling on six stores. One in the map does for all.
     async fn cover_if_wide(&self, table: Table, range: &KeyRange, at: Timestamp) {
         let map = self.control.map();
-        if map.scan_ceiling < at && map.tablets_in(table.id, range).nth(WIDE * map.nodes.len()).is_some() {
-            let _ = timeout(
-                COVER_WITHIN + 4 * self.net.round_trip(),
-                self.control.propose(Command::CoverScan(at)),
-            )
-            .await;
+        if at <= map.scan_ceiling {
+            return;
+        }
+        let (tablets, nodes) = (map.tablets_in(table.id, range).count(), map.nodes.len());
+        if tablets > WIDE * nodes {
+            let patience = COVER_WITHIN * (tablets / nodes.max(1)) as u32 + 4 * self.net.round_trip();
+            let _ = timeout(patience, self.control.propose(Command::CoverScan(at))).await;
         }
     }
 

@@ -80,6 +80,14 @@ impl Statement {
 
     /// Runs a plan as far as its first new batch.
     pub async fn begin(self: &Arc<Self>, goal: Goal<'_>) -> Result<Begun> {
+        let begun = self.begin_anywhere(goal).await;
+        // From here on its client sets the pace, which must hold up nobody else.
+        *self.turn.lock() = None;
+        self.may_start_again.store(false, Relaxed);
+        begun
+    }
+
+    async fn begin_anywhere(self: &Arc<Self>, goal: Goal<'_>) -> Result<Begun> {
         let mut losses_left = MAX_LOSSES;
         let outcome = self.persist(goal, Venue::Anywhere, &mut losses_left).await;
         if losses_left > 0 {
@@ -102,11 +110,13 @@ impl Statement {
     ) -> Result<Begun> {
         let is_repeatable = self.is_repeatable(goal.root);
         let (mut started, mut failures) = (Instant::now(), 0);
+        let mut first_run = None;
         loop {
-            let mut has_run = false;
+            let (mut has_run, avoided) = (false, self.avoided.lock().len());
             let attempt = async {
-                let mut attempt = self.launch(goal, venue).await?;
+                let mut attempt = self.launch(goal, venue, first_run).await?;
                 has_run = true;
+                first_run.get_or_insert_with(Instant::now);
                 loop {
                     let batch = attempt.next(is_repeatable).await?;
                     if !goal.to_end || batch.is_none() {
@@ -120,7 +130,9 @@ impl Statement {
             };
             if has_run && site::is_lost(&error) {
                 // Only failures in a row suggest that another try is in vain.
-                (started, failures, *losses_left) = (Instant::now(), 0, *losses_left - 1);
+                (started, failures) = (Instant::now(), 0);
+                // It has only so many nodes to leave by choice, and would be far slower at home than with any of them.
+                *losses_left -= usize::from(self.avoided.lock().len() == avoided);
             }
             failures += 1;
             let has_hope = *losses_left > 0 && failures < MAX_FAILURES;
@@ -138,11 +150,21 @@ impl Statement {
         }
     }
 
-    async fn launch(self: &Arc<Self>, goal: Goal<'_>, venue: Venue) -> Result<Attempt> {
+    async fn launch(
+        self: &Arc<Self>,
+        goal: Goal<'_>,
+        venue: Venue,
+        first_run: Option<Instant>,
+    ) -> Result<Attempt> {
         let unguarded = self.unguarded(&self.part.root, &goal.root.plan, goal.doubts).await?;
         let (root, names) = unguarded.unwrap_or_else(|| (goal.root.clone(), self.names()));
-        let run = Run::launch(self, self.stage_at(venue, root, names, false).await?, true).await?;
-        let stragglers = straggler::watch(run.site.0.clone(), self.avoided.lock().len()).boxed();
+        let mut staged = self.stage_at(venue, root.clone(), names.clone(), false).await?;
+        if self.is_repeatable(goal.root) && !self.await_turn(&staged).await? {
+            staged = self.stage_at(venue, root, names, false).await?;
+        }
+        let run = Run::launch(self, staged, true).await?;
+        let wasted = first_run.map_or(Duration::ZERO, |began| began.elapsed());
+        let stragglers = straggler::watch(run.site.0.clone(), self.avoided.lock().len(), wasted).boxed();
         Ok(Attempt { run, owed: goal.receipts.owed(), stragglers })
     }
 }

@@ -61,6 +61,8 @@ pub struct Attempt {
     pub earlier_writes: Option<lg_txn::AllWrites>,
     /// It can start again at any point, so a snapshot that it shares may be a guess.
     pub may_guess: bool,
+    /// It is a client's first attempt at one query with no effects, whose snapshot nothing else uses.
+    pub is_lone_query: bool,
     /// All its reads are at this, and those of the non-volatile functions that it calls.
     pub shared_snapshot: Option<crate::routine::SharedSnapshot>,
     /// The table in which it is finding rows to update or delete.

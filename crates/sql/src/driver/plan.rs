@@ -8,7 +8,7 @@ use std::pin::pin;
 use lg_types::{Error, Result};
 
 use super::{Attempt, Executor, Later, Restart};
-use crate::program::{Body, Point};
+use crate::program::{Body, Point, Program};
 use crate::run::{Arguments, Output};
 use crate::statement::{Bound, Kind, Planning, Purpose, Reliance};
 use crate::watch::Watch;
@@ -72,7 +72,10 @@ impl Executor<'_> {
                 self.attempt.alone = is_alone;
                 output?
             }
-            _ => watch.over(pin!(self.run(&planning.program, arguments))).await?,
+            _ => {
+                self.attempt.is_lone_query = self.is_lone_query(&planning.program);
+                watch.over(pin!(self.run(&planning.program, arguments))).await?
+            }
         };
         self.end(Some(planning), &output, watch).await?;
         if pins_catalog {
@@ -105,6 +108,17 @@ impl Executor<'_> {
         }
         self.adopt(planning);
         Ok(!self.is_heavy(planning, &bound.arguments))
+    }
+
+    fn is_lone_query(&self, program: &Program) -> bool {
+        let transaction = &self.session.transaction;
+        program.point.is_none()
+            && program.stages.is_empty()
+            && matches!(&program.body, Body::Select(pipeline) if !pipeline.has_effects())
+            && !program.calls_stable_routines
+            && self.attempt.follows.is_none()
+            && transaction.nesting.depth == 0
+            && transaction.level.is_read_committed()
     }
 
     /// Whether its transaction will keep the catalog that this statement sees.

@@ -93,6 +93,10 @@ impl lg_query::Snapshot for Seen {
         let writes = self.tables.get(&table).into_iter().flat_map(|(_, writes, _)| writes.range(range));
         writes.map(|(key, row)| (key.clone(), row.clone())).collect()
     }
+
+    fn give_up(&self) {
+        self.node.gateway.give_up_snapshot(&self.snapshot);
+    }
 }
 
 fn storage(table: &Table) -> lg_txn::Table {
@@ -207,6 +211,7 @@ impl Executor<'_> {
             workers: self.session.settings.workers,
             lost_workers: self.session.settings.lost_workers,
             joins_in_place: !self.session.settings.shuffles_both_sides,
+            may_start_again: false,
             text: self.session.activity.statement(),
             role: self.session.activity.identity.to_string(),
             quota: self.session.quota(),

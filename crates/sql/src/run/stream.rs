@@ -280,10 +280,13 @@ impl Executor<'_> {
                     .await?
                 {
                     Route::Found(rows, seen) => (Origin::Found(rows.into_iter()), seen),
-                    Route::Engine(query, seen) => (
-                        Origin::Query(self.session.node.engine.run(*query, seen.clone()), Default::default()),
-                        Some(seen),
-                    ),
+                    Route::Engine(mut query, seen) => {
+                        if self.attempt.is_lone_query {
+                            query.allow_new_start();
+                        }
+                        let rows = self.session.node.engine.run(*query, seen.clone());
+                        (Origin::Query(rows, Default::default()), Some(seen))
+                    }
                 };
             }
         }

@@ -74,7 +74,7 @@ pub struct Session {
     /// That of the slot which its last command made.
     pub slot_snapshot: Option<Box<crate::replication::Exported>>,
     pub listener: Option<Box<crate::notify::Listener>>,
-    query_place: lg_query::SessionPlace,
+    query_place: Arc<lg_query::SessionPlace>,
     /// Still to be sent.
     pub notices: Vec<(Severity, Error)>,
 }

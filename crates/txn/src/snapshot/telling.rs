@@ -110,6 +110,13 @@ impl Gateway {
         snapshot
     }
 
+    /// Ends it for owners, as if its last clone had been dropped.
+    pub fn give_up_snapshot(&self, snapshot: &Snapshot) {
+        let mut all = self.snapshots.0.lock();
+        let is_it = |own: &&mut InUse| own.taken.as_ptr() == Arc::as_ptr(&snapshot.0);
+        all.iter_mut().filter(is_it).for_each(|own| own.taken = Weak::new());
+    }
+
     pub(crate) fn serve_readers(self: &Arc<Self>) {
         let gateway = self.clone();
         self.net.serve(move |_, WhoReads { clock }, responder| {
