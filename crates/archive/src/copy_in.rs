@@ -171,7 +171,9 @@ impl CopyIn<'_> {
     async fn begin_load(&self, kind: &LoadKind) -> Result<Loading> {
         let Cluster { gateway, storage, .. } = &self.workers.cluster;
         let load = Load::new(storage, LoadKind { replaces: true, ..kind.clone() });
-        gateway.session("").begin_load(load, Table::system(kind.table), None).await
+        let mut session = gateway.session("");
+        let mut loading = session.begin_load(load, Table::system(kind.table), None).await?;
+        session.load_in(&mut loading, &KeyRange::default()).await.map(|()| loading)
     }
 
     async fn adopt(

@@ -191,3 +191,48 @@ impl Places {
         *id
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use lg_control::LocalCluster;
+    use lg_mux::MemoryNetwork;
+    use lg_types::Host;
+    use tokio::time::Instant;
+
+    use super::*;
+
+    const LINE: Counted = Counted::Shuffles { role: 7, are_short: false };
+
+    /// Three nodes, of which the last keeps no count.
+    fn start() -> (MemoryNetwork, LocalCluster, Vec<Arc<Places>>) {
+        let (network, cluster) = (MemoryNetwork::new(1), LocalCluster::default());
+        let join = |node| Places::start(network.start(node), cluster.join(&Host::real(node)));
+        let mut all = Vec::from_iter([1, 2, 3].map(NodeId).map(join));
+        all.sort_by_key(|own| Some(own.net.id()) != keeper(&cluster.map(), LINE));
+        (network, cluster, all)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn shuffles_start_as_earlier_ones_end_or_have_had_their_term() {
+        for (lasts, starts) in [(10, [0, 0, 10, 10, 20]), (3600, [0, 0, 30, 30, 60])] {
+            let ((_network, _cluster, all), began) = (start(), Instant::now());
+            let run = async |nth: usize| {
+                let (_place, waited) = (all[nth % 3].take(LINE, 2).await.unwrap(), began.elapsed());
+                sleep(Duration::from_secs(lasts)).await;
+                waited.as_secs()
+            };
+            let mut waits = join_all((0..5).map(run)).await;
+            waits.sort();
+            assert_eq!(waits, starts);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_shuffle_does_without_a_keeper_that_it_cannot_reach() {
+        let (network, _cluster, all) = start();
+        network.crash(all[0].net.id());
+        let taking = tokio::time::timeout(2 * SHUFFLE_TERM, all[2].take(LINE, 2));
+        assert!(taking.await.unwrap().is_none());
+    }
+}

@@ -332,7 +332,7 @@ impl Footprint {
             loads: self
                 .loads
                 .iter()
-                .filter_map(|own| Some((own.loaded.within(tablet)?, own.notice.given_at)))
+                .filter_map(|own| Some((own.loaded.within(tablet)?, own.notice.given_in(tablet))))
                 .collect(),
             layout: self.layout.as_deref().cloned(),
             rekeys: self.rekeys || self.refills_any,

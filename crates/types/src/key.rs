@@ -173,6 +173,14 @@ impl KeyRange {
         self.ends_after(start) && other.ends_after(start)
     }
 
+    /// The least range that covers both.
+    pub fn hull(&self, other: &KeyRange) -> KeyRange {
+        KeyRange {
+            start: (&self.start).min(&other.start).clone(),
+            end: self.end.as_ref().zip(other.end.as_ref()).map(|(own, other)| own.max(other).clone()),
+        }
+    }
+
     pub fn intersect(&self, other: &KeyRange) -> Option<KeyRange> {
         self.overlaps(other).then(|| KeyRange {
             start: (&self.start).max(&other.start).clone(),

@@ -88,7 +88,8 @@ impl Fill {
             Some(loading) => loading,
             None => {
                 let load = Load::new(&self.node.engine.storage, self.kind.clone());
-                self.side.begin_load(load, lg_txn::Table::system(self.id), None).await?
+                let mut loading = self.side.begin_load(load, lg_txn::Table::system(self.id), None).await?;
+                self.side.load_in(&mut loading, &KeyRange::default()).await.map(|()| loading)?
             }
         };
         Ok(&mut self.loading.insert(loading).sorter)

@@ -276,18 +276,17 @@ impl Executor<'_> {
             Source::Query(part) => {
                 let is_ask = |step: &Recheck| matches!(step, Recheck::Ask(_));
                 let asks_again = pipeline.lock().is_some_and(|lock| lock.recheck.iter().any(is_ask));
-                (progress.origin, progress.seen) = match Box::pin(self.route(part, execution, asks_again))
-                    .await?
-                {
-                    Route::Found(rows, seen) => (Origin::Found(rows.into_iter()), seen),
-                    Route::Engine(mut query, seen) => {
-                        if self.attempt.is_lone_query {
-                            query.allow_new_start();
+                (progress.origin, progress.seen) =
+                    match Box::pin(self.route(part, execution, asks_again)).await? {
+                        Route::Found(rows, seen) => (Origin::Found(rows.into_iter()), seen),
+                        Route::Engine(mut query, seen) => {
+                            if self.attempt.is_lone_query {
+                                query.allow_new_start();
+                            }
+                            let rows = self.session.node.engine.run(*query, seen.clone());
+                            (Origin::Query(rows, Default::default()), Some(seen))
                         }
-                        let rows = self.session.node.engine.run(*query, seen.clone());
-                        (Origin::Query(rows, Default::default()), Some(seen))
-                    }
-                };
+                    };
             }
         }
         if execution.seen.is_none()

@@ -96,7 +96,9 @@ impl Executor<'_> {
         let mut loads = Loads::default();
         for (index, product) in &products {
             let replaces = !matches!(product, Product::FilledEntries(_));
-            self.loading(&mut loads, &modify.writing, (*index, replaces), &range.start).await?;
+            let loading = self.loading(&mut loads, &modify.writing, (*index, replaces), &range.start).await?;
+            let keys = if index.is_some() { &KeyRange::default() } else { &range };
+            self.session.txn.load_in(loading, keys).await?;
         }
         let snapshot = node.gateway.kept_snapshot(stored.table.id).await?;
         let sorters = products.into_iter().map(|(_, product)| product).zip(loads.sorters()).collect();

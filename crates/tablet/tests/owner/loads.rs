@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use lg_rows::{Load, LoadKind, RowNumber, Sorter};
 use lg_tablet::protocol::{Acquire, Expect, Hold, Keep, LockGaps, Prepare, StopExpecting, Wait, Writes};
-use lg_txn::{Isolation, Locking, Reading, Rivalry, Session, Table, Terms};
+use lg_txn::{Isolation, Loading, Locking, Reading, Rivalry, Session, Table, Terms};
 use lg_types::cluster::Command;
 use lg_types::{KeyRange, Mode, Result, Span, SqlState, TableId, error};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::*;
+use crate::spreading::cut;
 
 pub fn new_load(c: &Cluster) -> Arc<Load> {
     load_that(c, false)
@@ -316,4 +317,55 @@ async fn a_load_that_lost_its_anchor_fails_only_if_a_table_lock_came_between() {
         let failure = session.commit().await.err().map(|error| error.state);
         assert_eq!(failure, is_locked.then_some(SqlState::SERIALIZATION_FAILURE));
     }
+}
+
+async fn add(session: &mut Session, loading: &mut Loading, ids: std::ops::Range<i64>) {
+    session.load(loading, ids.map(|id| (key(id), Some(row(id, 7)), RowNumber::NONE)).collect()).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_outlasts_sweeps_in_tablets_that_it_reaches_late_or_that_were_split_off_meanwhile() {
+    let rows = lg_rows::Config { segment_bytes: 4 << 10, ..Default::default() };
+    let c = Cluster::with_all(Default::default(), Default::default(), rows).await;
+    let mut session = c.gateway.session("test");
+    let mut loading = session.begin_load(new_load(&c), Table::new(TABLE, 1), None).await.unwrap();
+    add(&mut session, &mut loading, 2000..3000).await;
+    cut(&c, &[1000, 2500, 4000, 5000]).await;
+    assert_eq!(c.tablets().len(), 5);
+    for ids in [0..2000, 3000..4500, 4500..6000] {
+        sleep(100 * SECOND).await;
+        add(&mut session, &mut loading, ids).await;
+    }
+    session.finish_load(loading).await.unwrap();
+    sleep(200 * SECOND).await;
+    session.commit().await.unwrap();
+    sleep(100 * SECOND).await;
+    assert!(keys(&mut c.gateway.session("test"), false).await.into_iter().eq((0..6000).map(key)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tablet_must_have_expected_a_load_since_that_first_reached_it() {
+    for (forgetful, failure) in [(0, Some(SqlState::SERIALIZATION_FAILURE)), (1000, None)] {
+        let c = Cluster::start().await;
+        cut(&c, &[1000]).await;
+        let (load, mut session) = (new_load(&c), c.gateway.session("test"));
+        let mut loading = session.begin_load(load.clone(), Table::new(TABLE, 1), None).await.unwrap();
+        add(&mut session, &mut loading, 0..10).await;
+        c.ask(TABLE, forgetful, StopExpecting(load.id)).await.unwrap();
+        c.ask(TABLE, forgetful, Expect(load.id)).await.unwrap();
+        add(&mut session, &mut loading, 1000..1010).await;
+        session.finish_load(loading).await.unwrap();
+        assert_eq!(session.commit().await.err().map(|error| error.state), failure);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_no_tablet_was_told_of_cannot_commit() {
+    let c = Cluster::start().await;
+    let (load, mut session) = (new_load(&c), c.gateway.session("test"));
+    let mut loading = session.begin_load(load.clone(), Table::new(TABLE, 1), None).await.unwrap();
+    loading.sorter.add(vec![(key(5), Some(row(5, 7)), RowNumber::NONE)]).await.unwrap();
+    session.finish_load(loading).await.unwrap();
+    c.ask(TABLE, 5, Expect(load.id)).await.unwrap();
+    assert_eq!(state(session.commit().await), SqlState::SERIALIZATION_FAILURE);
 }

@@ -37,6 +37,7 @@ pub struct Rivalry {
 
 /// A load that is still being given rows.
 pub struct Loading {
+    /// Rows that do not come by [`Session::load`] need [`Session::load_in`] first.
     pub sorter: Sorter,
     table: Table,
     rivalry: Option<Rivalry>,
@@ -72,8 +73,14 @@ impl Session {
             self.lock(table, vec![Span::Key(anchor.clone())], Locking::without_rows(Mode::Exclusive)).await?;
             anchored_at = self.txn.footprint(table.id).keys.get(anchor).map(|held| Timestamp(held.since.0));
         }
-        let notice = Arc::new(Notice::give(&self.gateway, load.clone(), marker, anchored_at).await?);
+        let anchor = (rivalry.as_ref().map(|own| &own.anchor), anchored_at);
+        let notice = Arc::new(Notice::give(&self.gateway, load.clone(), marker, anchor).await?);
         Ok(Loading { sorter: Sorter::new(load), table, rivalry, notice })
+    }
+
+    /// Lets tasks write the load's segments, with any keys of `range`.
+    pub async fn load_in(&self, loading: &mut Loading, range: &KeyRange) -> Result<()> {
+        loading.notice.extend_to(&self.gateway, range).await
     }
 
     /// Waits for the loads with this gate that have begun, as far as it can tell. A transaction that holds a lease does
@@ -107,6 +114,10 @@ impl Session {
             let keys =
                 crate::footprint::normalize(rows.iter().map(|(key, ..)| Span::Key(key.clone())).collect());
             self.write_under_leases(table, &keys).await?;
+        }
+        let keys = || rows.iter().map(|(key, ..)| key);
+        if let Some((lowest, highest)) = keys().min().zip(keys().max()) {
+            self.load_in(loading, &KeyRange { start: lowest.clone(), end: Some(highest.next()) }).await?;
         }
         loading.sorter.add(rows).await
     }

@@ -87,9 +87,8 @@ impl Scope {
     fn outline(&self) -> Option<Vec<(TableId, KeyRange)>> {
         let mut tables = BTreeMap::new();
         for (table, range) in self.0.as_ref()?.iter() {
-            let KeyRange { start, end } = tables.entry(*table).or_insert_with(|| range.clone());
-            *start = range.start.clone().min(start.clone());
-            *end = end.take().zip(range.end.clone()).map(|(one, other)| one.max(other));
+            let all = tables.entry(*table).or_insert_with(|| range.clone());
+            *all = all.hull(range);
         }
         Some(tables.into_iter().collect())
     }
