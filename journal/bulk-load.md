@@ -132,3 +132,21 @@ One run, with a lightly optimized build on a machine at a load near 100, on 6 mi
 `DELETE` of 5 million took 1.4 s and 1.0 µs a row. Within 45 s the shards went from 574 MB to 67. So a month that is a thirty-sixth of 40 TB would take each of 200 nodes about 18 CPU seconds. That is a sum, not a run.
 
 A statement asks for the size of its range only after 8,192 rows, so small ones pay nothing. It has buffered nothing by then, and simply starts again.
+
+## Telling only the tablets that it reaches
+
+A load told its whole table of itself, and repeated that every 5 s. Now it keeps the range from its lowest key to its highest, and tells a tablet before it hands the sorter a row that brings that range there.
+An index build, a table copy and a restore still tell all, since tasks make their keys, and all tablets get some.
+
+**Why no row can be lost.** A store deletes a file once every tablet in its range has said no. So a tablet may adopt a segment only if it has expected the load, without a break, since before that segment was written.
+The tablet checks that against a time in the prepare, as before. That time used to be one for the load. It is now, for each tablet, when the told range first reached any of its keys, and no segment there was written earlier.
+A tablet that was never told gets the least time, and refuses. Splits pass the expectation on, and a tablet that has one does not merge. So any mistake in whom to tell, or to remind, fails the commit with `40001`.
+
+| Option | Why, or why not |
+|---|---|
+| Tell the exact keys of each run | Sorted input would wait a round trip for each. Two hundred loaders begin in one tablet, which would get some 10,000 requests a second |
+| Tell whole tablets, and go on reminding their heirs | That first tablet's heirs are the whole table |
+| **Tell whole tablets, and at each reminder forget those that have been split off** | They stop expecting it a minute later. If the load reaches one after all, it is told again, with a later time |
+| Tell those to stop at once | That message could overtake a later announcement, and fail the load |
+
+Keys in random order reach every tablet with their first batch, and cost what they did.

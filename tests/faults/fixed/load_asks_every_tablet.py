@@ -1,4 +1,4 @@
-"""A load tells every tablet of its table of itself, though all its rows go to the last one.
+"""A load told every tablet of its table of itself, though all its rows went to the last one.
 The control loads as many rows into an empty table."""
 
 import asyncio

@@ -1,8 +1,8 @@
 //! Copies the shipments under earlier ids, a millisecond apart. The nodes do that themselves, since terabytes would
 //! take a client days to make.
 //!
-//! Each node makes a range of its own in few, long statements. A load tells every tablet of itself, and loads commit
-//! one at a time, so many short ones would mostly wait.
+//! Each node makes a range of its own in few, long statements. A table's loads commit one at a time, so many short ones
+//! would mostly wait.
 
 use std::ops::Range;
 use std::time::Duration;

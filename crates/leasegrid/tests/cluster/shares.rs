@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use futures::future::{join_all, select_all};
 use tokio::time::timeout;
 use tokio_postgres::{Client, Config, NoTls};
 
@@ -73,6 +74,31 @@ async fn a_role_runs_no_more_queries_than_it_may_and_holds_up_no_other() {
     assert_eq!(lines(&other, join).await.unwrap(), ["200000"]);
     cancel.cancel_query(NoTls).await.unwrap();
     wait_for_queries(&admin, 1, 0).await;
+}
+
+/// The shuffle is expected to be large, but sends nothing. It never ends, unless it sees a row in `t`.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_shuffle_that_was_queued_takes_a_new_snapshot() {
+    const SHUFFLE: &str = "SELECT count(DISTINCT a) FROM generate_series(1, 100000000000) a
+        WHERE a + a < 1 / (SELECT 1 - count(*) FROM t)";
+    let cluster = Cluster::start_with(6, &["--", "--threads", "1"]);
+    let admin = cluster.connect(1).await;
+    let setup = "CREATE USER ann PASSWORD 'ann'; CREATE TABLE t (id int PRIMARY KEY); GRANT ALL ON t TO ann";
+    admin.batch_execute(setup).await.unwrap();
+    let clients = join_all((1..=6).map(|node| with_workers(&cluster, node, "ann"))).await;
+    let cancels = Vec::from_iter(clients[..2].iter().map(Client::cancel_token));
+    let mut runs = clients.into_iter().map(|own| tokio::spawn(async move { lines(&own, SHUFFLE).await }));
+    let _running = Vec::from_iter(runs.by_ref().take(2));
+    wait_for_queries(&admin, 2, 0).await;
+    let queued = Vec::from_iter(runs);
+    wait_for_queries(&admin, 2, 4).await;
+    // After a briefer wait they would keep their snapshots.
+    admin.batch_execute("INSERT INTO t VALUES (1); SELECT pg_sleep(3)").await.unwrap();
+    for cancel in cancels {
+        cancel.cancel_query(NoTls).await.unwrap();
+    }
+    let (first, ..) = timeout(PATIENCE, select_all(queued)).await.unwrap();
+    assert_eq!(state(first.unwrap()), "22012");
 }
 
 #[tokio::test(flavor = "multi_thread")]
