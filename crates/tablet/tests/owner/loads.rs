@@ -351,6 +351,8 @@ async fn a_tablet_must_have_expected_a_load_since_that_first_reached_it() {
         let (load, mut session) = (new_load(&c), c.gateway.session("test"));
         let mut loading = session.begin_load(load.clone(), Table::new(TABLE, 1), None).await.unwrap();
         add(&mut session, &mut loading, 0..10).await;
+        // A reminder brings the gateway's clock, which the next two requests lack.
+        sleep(10 * SECOND).await;
         c.ask(TABLE, forgetful, StopExpecting(load.id)).await.unwrap();
         c.ask(TABLE, forgetful, Expect(load.id)).await.unwrap();
         add(&mut session, &mut loading, 1000..1010).await;
