@@ -1,0 +1,45 @@
+# Large shuffles take turns
+
+## The problem
+
+On [50 machines](where-the-time-goes.md#on-a-history-with-50-machines), 32 analysts' joins took 144 s each, where one alone took 9. They began again 37 times. Updates' p99 was 1 to 4 s while they started,
+and the table gained 780 tablets, which merged only afterwards. The causes below come from reading the code against those figures. None was isolated on many machines.
+
+| Cause | What followed | Change |
+|---|---|---|
+| Only memory limited queries, and the more nodes share a join, the less each needs. So all 32 ran at once | Each node opened thousands of streams together, and gave each join 30 ms at normal priority. All joins ended late | A role runs two large shuffles at a time |
+| So 32 snapshots lived for minutes | Every flush froze them. A tablet with a frozen snapshot cannot merge, while rising keys still had about three tablets a second cut ahead of them. That is the 780 | A queued `SELECT` gives up its snapshot, and its statement starts again with its turn in hand |
+| A tablet's memtables outlive its move by 60 s, and plans were older than that | 15 new starts | A query is planned after its wait |
+| Among many nodes, some are always slow. A join left them after a second, each time, and the third time also ran on its gateway alone | 22 new starts | Each further run first gets twice the time that was lost. Leaving a node by choice no longer counts as a loss |
+| A wide scan waited 100 ms for [its ceiling in the map](scans-by-tablets.md#one-ceiling-for-a-wide-scan), on hosts where an update's median was 60 | After a miss every tablet wrote to six stores, just when the cluster was slow. We do not know how often that happened | It waits 25 ms for each tablet that a node has |
+
+## Options for the limit
+
+| Option | Why, or why not |
+|---|---|
+| Seats in each node's ledger of memory | A query would queue at 200 nodes in turn, with its plan and its snapshot ageing, and again after each new start |
+| A default for `leasegrid.max_queries` | Small queries would queue behind large ones, and an idle cursor would keep its place |
+| Queue before the first snapshot | Only a survey tells that a query is large |
+| **A line at the node that keeps the role's counts** | It costs one stream. A turn ends at the first row, so no client can sit on it, and after 30 s, so no endless query can |
+
+Two and 256 MB are not tuned. The line only spares the cluster, so a query that cannot reach its keeper runs without a turn.
+
+## Counts
+
+Six nodes with 1.5 million shipments over 3 million old ones, 32 analysts and updates, for 90 s. These are single runs of quick builds on a machine at a load of over 130, so their times say nothing,
+and neither served the 3,000 updates a second that were offered.
+
+| | Before | After |
+|---|--:|--:|
+| Joins running at once | Up to 21 | 2 |
+| Joins finished | 0 | About 18 |
+| New starts: for a slow node; for lost memtables | 7; 4 | 1; 0 |
+| The oldest running join, s | 89 | 18 |
+
+That rate is too low for cuts ahead of the keys, so these runs do not show the merges.
+
+## What is left
+
+- Each role has its own line, so 32 roles still run 32 joins.
+- Above READ COMMITTED, and in a write or a function, a queued query keeps its snapshot. Any snapshot that lives for minutes still holds up the merges of tablets that are written meanwhile.
+- Shuffles that each take over 30 s start faster than they end, until memory makes them queue.
