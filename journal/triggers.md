@@ -30,7 +30,7 @@ of a whole range, and a route that forgot a trigger would lose an audit row with
 | Where are the hooks? | In `INSERT`, `UPDATE`, upserts and actions | In `Executor::changes`, which all of them pass. But `RETURNING` and generated columns come before it, and copies of a table pass it too |
 | May a `BEFORE ROW` trigger see earlier rows? | Yes. The statement finds all its rows, and then writes them one by one | Batches. A trigger that keeps one doctor on call would then let all of them go |
 | A transition table | A parameter that is an array of rows, given to the statements whose text has its name | A temporary table, which needs storage and a change to the catalog |
-| `TG_ARGV`, which counts from 0 | Its subscripts, and those of its plain copies, are shifted when the body is compiled | Arrays with a lower bound, in every operator and format |
+| `TG_ARGV`, which counts from 0 | Its subscripts, and those of its plain copies, are shifted when the body is compiled. Any use that would show or lose the bound is refused then | Arrays with a lower bound, in every operator and format |
 | Fold `IF`? | No. `WHEN` folds, and covers the usual case | A `CASE` for each column that any branch sets |
 
 Nothing was timed. `EXPLAIN` shows that an update with a folded trigger is still one request, and a test holds it to that.

@@ -129,10 +129,28 @@ def test_what_triggers_lack_is_refused(cluster):
             assert answer(db, sql) == b"0A000", sql
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no array has a lower bound (docs/known-issues.md)")
-def test_arguments_that_a_trigger_stores_count_from_zero(url, postgres_url):
-    script = """CREATE TABLE t (v text[]);
-        CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.v := TG_ARGV; RETURN NEW; END';
-        CREATE TRIGGER f BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION f('x')
-        ¦ INSERT INTO t VALUES (NULL) RETURNING v[0]"""
-    assert_alike(script, url, postgres_url)
+@pytest.mark.parametrize(
+    "body",
+    [
+        "NEW.v := TG_ARGV",
+        'NEW.v := "tg_argv"',
+        "a := TG_ARGV; NEW.v := own.a::text[]",
+        "s := TG_ARGV",
+        "DECLARE t text := TG_ARGV; BEGIN END",
+        "a[1] := TG_ARGV",
+        "SELECT TG_ARGV INTO a",
+        "FOR a IN SELECT TG_ARGV LOOP END LOOP",
+        "EXECUTE 'SELECT $1[0]' INTO s USING TG_ARGV",
+        "RAISE NOTICE '%', TG_ARGV",
+        "CASE TG_ARGV WHEN a THEN END CASE",
+        "PERFORM TG_ARGV IS DISTINCT FROM a",
+        "TG_ARGV[1] := 'x'",
+        "LOOP s := a[0]; a := TG_ARGV; END LOOP",
+        "a := TG_ARGV; LOOP s := a[0]; a := '{x}'; END LOOP",
+        "a := '{x}'; IF s = '' THEN a := TG_ARGV; END IF; b := a; s := b[0]",
+    ],
+)
+def test_the_arguments_never_lose_their_lower_bound(db, body):
+    block = f"<<own>> DECLARE a text[]; b text[]; s text; BEGIN {body}; END"
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="TG_ARGV"):
+        db.execute(f"CREATE FUNCTION unbounded() RETURNS trigger LANGUAGE plpgsql AS $$ {block} $$")

@@ -170,8 +170,18 @@ impl Builder {
         self.statement(format!("SELECT {text}"))
     }
 
+    /// An expression that may be `TG_ARGV` itself. Then it also returns the variable that holds that.
+    pub fn expression_or_arguments(&mut self, text: &str) -> Result<(Sql, Option<Slot>)> {
+        let holder = self.trigger_arguments.holder(text, |parts| self.find(parts));
+        let sql = if holder.is_some() { self.sql(format!("SELECT {text}")) } else { self.expression(text) };
+        Ok((sql?, holder))
+    }
+
     pub fn statement(&mut self, text: String) -> Result<Sql> {
-        let text = self.trigger_arguments.counted_from_zero(text, |parts| self.find(parts))?;
+        self.sql(self.trigger_arguments.counted_from_zero(text, |parts| self.find(parts))?)
+    }
+
+    fn sql(&mut self, text: String) -> Result<Sql> {
         let mut mentions = Mentions::default();
         match lg_syntax::parse(&text) {
             Ok(Command::Data(data) | Command::Call(data) | Command::Explain { data, .. }) => {
@@ -194,6 +204,7 @@ impl Builder {
                 names.push(name);
             }
         }
+        sources.iter().flatten().for_each(|own| self.trigger_arguments.note_read(own.slot));
         let variables =
             (!names.is_empty()).then(|| Arc::new(Variables { names, precedence: self.precedence }));
         self.statements += 1;

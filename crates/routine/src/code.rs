@@ -32,6 +32,8 @@ pub struct Variable {
     pub name: String,
     pub is_constant: bool,
     pub not_null: bool,
+    /// It is declared with `[]`.
+    pub is_array: bool,
 }
 
 pub enum VariableType {

@@ -129,8 +129,8 @@ impl Parser<'_> {
             return Err(Error::unsupported("a variable's collation"));
         }
         let not_null = self.eat("not null");
-        let default =
-            self.eat_any(&[":=", "=", "default"]).map(|_| self.expression_until(&[";"])).transpose()?;
+        let default = self.eat_any(&[":=", "=", "default"]).map(|_| self.value_until(&[";"])).transpose()?;
+        let (default, holder) = default.unzip();
         if not_null && default.is_none() {
             return Err(error!(
                 NULL_NOT_ALLOWED,
@@ -138,10 +138,14 @@ impl Parser<'_> {
             ));
         }
         let slot = self.out.declare(&name);
-        self.out.code.variables[slot] = Variable { name, is_constant, not_null };
-        if let Some(value) = &default {
-            self.out.trigger_arguments.note_write(slot);
-            self.out.trigger_arguments.note_value(slot, value);
+        let has_brackets =
+            is_array || matches!(&ty, Declaration::Written(VariableType::Named(own)) if own.array);
+        self.out.code.variables[slot] = Variable { name, is_constant, not_null, is_array: has_brackets };
+        if default.is_some() {
+            self.out.trigger_arguments.note_write(slot)?;
+        }
+        if let Some(holder) = holder.flatten() {
+            self.out.trigger_arguments.note_copy(holder, has_brackets.then_some(slot))?;
         }
         self.out.push(Step::Declare { slot, ty, is_array, default });
         self.expect(";")

@@ -102,7 +102,7 @@ impl Parser<'_> {
                 return Err(Error::unsupported("FOREACH with SLICE"));
             }
             self.expect("in array")?;
-            return Ok((targets, Items::Elements(self.expression_until(&["loop"])?)));
+            return Ok((targets, Items::Elements(self.value_until(&["loop"])?.0)));
         }
         self.expect("for")?;
         let first = self.at;

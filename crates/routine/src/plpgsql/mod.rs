@@ -143,11 +143,17 @@ impl<'a> Parser<'a> {
         Ok(self.since(first))
     }
 
+    fn text_until(&mut self, ends: &[&str]) -> Result<&'a str> {
+        Some(self.until(ends)?).filter(|text| !text.is_empty()).ok_or_else(|| self.unexpected())
+    }
+
     fn expression_until(&mut self, ends: &[&str]) -> Result<Sql> {
-        match self.until(ends)? {
-            "" => Err(self.unexpected()),
-            text => self.out.expression(text),
-        }
+        self.text_until(ends).and_then(|text| self.out.expression(text))
+    }
+
+    /// As [`Builder::expression_or_arguments`].
+    fn value_until(&mut self, ends: &[&str]) -> Result<(Sql, Option<Slot>)> {
+        self.text_until(ends).and_then(|text| self.out.expression_or_arguments(text))
     }
 
     fn expression_after(&mut self, word: &str, ends: &[&str]) -> Result<Option<Sql>> {
@@ -177,10 +183,7 @@ impl<'a> Parser<'a> {
                 lg_types::SqlState(*b"22005"),
                 format!("variable \"{}\" is declared CONSTANT", self.since(first)),
             )),
-            Some(own) => {
-                self.out.trigger_arguments.note_write(own.slot);
-                Ok(own)
-            }
+            Some(own) => self.out.trigger_arguments.note_write(own.slot).map(|()| own),
         }
     }
 

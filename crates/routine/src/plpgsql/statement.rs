@@ -55,9 +55,16 @@ impl Parser<'_> {
             return self.refuse("assigning to a slice, or to a part of an element");
         }
         self.eat_any(&[":=", "="]).ok_or_else(|| self.unexpected())?;
-        let value = self.expression_until(&[";"])?;
-        if target.field.is_none() {
-            self.out.trigger_arguments.note_value(target.slot, &value);
+        let (value, holder) = self.value_until(&[";"])?;
+        let arguments = &mut self.out.trigger_arguments;
+        if index.is_some() {
+            // The other elements stay.
+            arguments.note_read(target.slot);
+            arguments.note_write(target.slot)?;
+        }
+        if let Some(holder) = holder {
+            let is_array = self.out.code.variables[target.slot].is_array && index.is_none();
+            arguments.note_copy(holder, is_array.then_some(target.slot))?;
         }
         Ok(Step::Assign { target, index, value })
     }
