@@ -140,3 +140,11 @@ def test_no_table_or_definition_holds_a_composite_value(cluster):
             (1,),
             (2,),
         ]
+
+
+def test_a_row_is_never_told_the_wrong_type(cluster):
+    with new_database(cluster.urls[0]) as url, connect(url) as db:
+        db.execute("CREATE TYPE pair AS (a int, b text); CREATE TABLE t AS SELECT 1 AS id")
+        for value in "(1, 'x')::pair", "ARRAY[(1, 'x')::pair]", "NULL::pair", "t":
+            assert answer(db, f"SELECT pg_typeof({value}) FROM t") == b"0A000", value
+        assert db.execute("SELECT pg_typeof(ROW(1, 'x'))::text").fetchone() == ("record",)

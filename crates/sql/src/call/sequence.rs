@@ -6,6 +6,7 @@ use std::sync::Arc;
 use lg_catalog::{
     Catalog, Entry, FIRST_OID, FullName, Oid, Privilege, Relation, Search, Sequence, no_such_relation,
 };
+use lg_syntax::ast::RelationKind;
 use lg_types::{Clock, Error, Result, SqlState, Timestamp, error};
 use lg_value::Value;
 use smallvec::SmallVec;
@@ -239,8 +240,9 @@ async fn find(session: &mut Session, name: Name<'_>, privileges: &[Privilege]) -
     let (search, role) = (session.search(), session.role.clone());
     session
         .in_catalog(|catalog: &Arc<Catalog>| {
-            let found = name.relation(catalog, &search)?.entry.sequence();
-            let sequence = found.ok_or_else(|| no_such_relation(name.text))?;
+            let found = name.relation(catalog, &search)?;
+            let sequence =
+                found.entry.sequence().ok_or_else(|| RelationKind::Sequence.mismatch(found.name))?;
             check_any_of(catalog, &role, sequence, privileges).map(|()| sequence.clone())
         })
         .await

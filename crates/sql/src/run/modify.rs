@@ -3,6 +3,7 @@
 use std::borrow::Borrow;
 
 use lg_query::plan::Op;
+use lg_query::plan::expr::{ROUTINE, any_call};
 use lg_types::{HashSet, Result, shrunk};
 use lg_value::{Expr, Value};
 use smallvec::SmallVec;
@@ -55,7 +56,11 @@ impl Executor<'_> {
         let (mut written, mut edits) = (Written::default(), Vec::new());
         let (may_repeat, mut loads, mut writes) = (may_repeat_rows(&source.source), None, 0);
         self.attempt.modifies = Some(writing.stored.table.id);
-        let (by_rows, mut found) = (writing.goes_by_rows(), Vec::new());
+        // A volatile function sees the rows before its own.
+        let sets = merge.iter().flat_map(|own| &own.steps).map(|step| &step.set).chain([set]);
+        let by_rows =
+            writing.goes_by_rows() || sets.flatten().flatten().any(|(_, value)| any_call(value, &[ROUTINE]));
+        let mut found = Vec::new();
         let mut progress = self.start(source, execution, ALL).await?;
         loop {
             let rows = self.advance(source, execution, &mut progress, ALL).await?;

@@ -2,7 +2,7 @@
 
 use std::slice::from_ref;
 
-use lg_types::{Result, error};
+use lg_types::{Error, Result, error};
 
 use super::{Call, Table, within_limit};
 use crate::{Type, Value};
@@ -29,7 +29,13 @@ pub const TABLE: Table = &[
         Value::Array(fields) => Ok((fields.iter().filter(|field| field.is_null()).count() as i64).into()),
         _ => Ok(0i64.into()),
     }),
-    ("pg_typeof(any) regtype lax", |c| Ok(Value::regtype(c.ty(0)))),
+    ("pg_typeof(any) regtype lax", |c| match c.ty(0).element().unwrap_or(c.ty(0)) {
+        // Its type does not say which table or composite type it is of.
+        Type::Record(fields) if fields.are_named() => {
+            Err(Error::unsupported("pg_typeof of a row with named fields"))
+        }
+        _ => Ok(Value::regtype(c.ty(0))),
+    }),
     ("subscript(T[], int4) T; subscript(int2vector, int4) int2", |c| {
         let (items, first) = (c.array(0)?, i64::from(*c.ty(0) != Type::Vector));
         Ok(usize::try_from(c.int(1)? - first).ok().and_then(|index| items.get(index)).cloned().into())
