@@ -17,7 +17,7 @@ UNSUPPORTED = "0A000"
 # Leasegrid is stricter in these. PostgreSQL is given a statement that fails in their place.
 REFUSALS = re.compile(
     f".* {UNSUPPORTED} |CREATE .*(VIEW|NO DATA).* permission denied for relation|.* cannot be tied to the permanent"
-    "|(REINDEX|REFRESH|.* OWNER TO|.* ALL TABLES) .* must be owner|.*[0-9]::.* value for domain"
+    "|(.* OWNER TO|.* ALL TABLES) .* must be owner|.*[0-9]::.* value for domain"
 )
 
 

@@ -79,7 +79,6 @@ impl Binder<'_> {
             binder.level().fields = [joined.seen(Match::Both), vec![command]].concat();
             let deletes = steps.iter().any(|step| step.set.is_none());
             let lock = if deletes { RowLock::to_delete(&table, binder.catalog) } else { RowLock::TO_WRITE };
-            let own = joined.target.iter().map(|(column, _)| column.id).collect();
             let mut events = vec![Event::Insert, Event::Update, Event::Delete];
             events.retain(|&event| steps.iter().any(|step| step.event() == event));
             let updates = || steps.iter().filter(|step| !step.inserts).flat_map(|step| &step.set).flatten();
@@ -91,7 +90,12 @@ impl Binder<'_> {
                 generated: binder.generated(&table, |_| true)?,
                 indexes: binder.namespace().indexes(&table)?,
             };
-            binder.returning(plan.then(Op::Write(Box::new(write))), &merge.returning, &table, &own)
+            // Its plan always reads the target's key, so only what the text names needs a right.
+            let write = plan.then(Op::Write(Box::new(write)));
+            let relation = binder.returning(write, &merge.returning, &table, &Default::default())?;
+            let reads = !binder.named.of(binder.within, Privilege::Select, table.oid).is_empty();
+            binder.privileges.extend(reads.then(|| (table.name.clone(), Privilege::Select)));
+            Ok(relation)
         })
     }
 

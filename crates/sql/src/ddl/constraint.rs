@@ -1,6 +1,6 @@
 //! Primary keys, unique constraints, checks and indexes.
 
-use lg_catalog::{Check, FullName, Index, IndexKind, PrimaryKey, Privilege, Table};
+use lg_catalog::{Check, FullName, Index, IndexKind, PrimaryKey, Table};
 use lg_syntax::ast::{self, Define, IndexShape, TableChange};
 use lg_types::{Result, error};
 
@@ -187,7 +187,8 @@ impl Editor<'_> {
         self.read_catalog().await?;
         let table =
             name.relation(&self.catalog).ok().and_then(|name| self.catalog.table(&name).ok().cloned());
-        let Some(table) = table.filter(|table| self.check_owner(&table.name).is_ok()) else { return Ok(()) };
+        let check = if declared.is_some() { Self::check_owner } else { Self::check_may_maintain };
+        let Some(table) = table.filter(|table| check(self, &table.name).is_ok()) else { return Ok(()) };
         let indexes = match declared {
             Some(own @ Declared { rule: Rule::Index(kind), .. }) => {
                 Vec::from_iter(self.define_index(&table, own, kind))
@@ -210,8 +211,7 @@ impl Editor<'_> {
 
     /// Builds every index anew. That also puts a table back in use after a loss.
     pub(super) async fn reindex(&mut self, name: &FullName) -> Result<()> {
-        self.check_owner(name)?;
-        self.catalog.check_privilege(&self.session.role, name, Privilege::Usage)?;
+        self.check_may_maintain(name)?;
         let mut table = self.lease_table_to_reopen(name).await?;
         for position in 0..table.indexes.len() {
             self.retire_index(&table, position).await?;

@@ -56,7 +56,7 @@ impl Editor<'_> {
 
     /// Fills new storage while readers go on with the old, and only then leases the catalog.
     pub(super) async fn refresh(&mut self, name: &FullName, skips_data: bool) -> Result<()> {
-        self.check_owner(name)?;
+        self.check_may_maintain(name)?;
         let old = self.catalog.table(name).ok().filter(|own| own.materialized.is_some());
         let old = old
             .ok_or_else(|| error!(FEATURE_NOT_SUPPORTED, "\"{name}\" is not a materialized view"))?

@@ -742,6 +742,11 @@ impl<'a> Editor<'a> {
         }
     }
 
+    /// PostgreSQL's `MAINTAIN`.
+    fn check_may_maintain(&self, relation: &FullName) -> Result<()> {
+        self.catalog.check_privilege(&self.session.role, relation, Privilege::Usage)
+    }
+
     /// With `IF EXISTS`, a missing object is only worth a notice.
     fn missing(&mut self, error: Error, if_exists: bool) -> Result<()> {
         if !if_exists {
