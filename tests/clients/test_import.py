@@ -1,7 +1,7 @@
 """`leasegrid import`, with files that DuckDB and spreadsheets write."""
 
 import subprocess
-from datetime import UTC, date, datetime
+from datetime import UTC, date, datetime, time
 from decimal import Decimal
 from uuid import UUID
 
@@ -59,6 +59,7 @@ def test_parquet_values_arrive_unchanged(cluster, db, tmp_path, compression):
         "timestamptz": ("TIMESTAMPTZ '2027-01-01 02:00:00.5+02'", datetime(2027, 1, 1, 0, 0, 0, 500000, UTC)),
         "text[]": ("['a,b', NULL, 'NULL', '']", ["a,b", None, "NULL", ""]),
         "bool": ("true", True),
+        "time": ("TIME '23:59:59.000001'", time(23, 59, 59, 1)),
     }
     row = ", ".join(f"{written} AS c{nth}" for nth, (written, _) in enumerate(values.values()))
     nulls, file = ", ".join(["NULL"] * len(values)), tmp_path / "kinds.parquet"
@@ -116,6 +117,14 @@ def test_parquet_values_keep_their_meaning_in_other_types(stored, tmp_path):
         duckdb.sql(f"COPY (SELECT {written} AS v) TO '{file}'")
         got = stored(ty, file)
         assert got == expected if isinstance(expected, list) else expected in got, written
+
+
+def test_parquet_can_hold_the_end_of_a_day(cluster, db, tmp_path):
+    duckdb.sql(f"COPY (SELECT TIME '24:00:00' v) TO '{tmp_path}/v.parquet'")
+    db.execute("CREATE TABLE closing (v time)")
+    cluster.command("import", "closing", tmp_path / "v.parquet")
+    assert db.execute("SELECT v::text FROM closing").fetchall() == [("24:00:00",)]
+    db.execute("DROP TABLE closing")
 
 
 def test_a_url_that_asks_for_a_checked_certificate_is_refused_by_name(tmp_path):

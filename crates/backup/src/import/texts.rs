@@ -68,6 +68,14 @@ pub(super) fn texts(array: &dyn Array, ty: &Type, marks: Marks) -> Result<Vec<Va
                 Ok(format!("{} microseconds", micros(ticks.as_primitive::<Int64Type>().value(row), unit)?))
             })
         }
+        // Arrow cannot show the end of a day.
+        (Time32(unit) | Time64(unit), Type::Time) => {
+            let ticks = cast(array, &Int64)?;
+            each(&|row| match micros(ticks.as_primitive::<Int64Type>().value(row), unit)? {
+                time @ 0..=86_400_000_000 => Ok(show(Value::Time(time), ty)),
+                _ => bail!("a time is out of range"),
+            })
+        }
         (Binary | LargeBinary | BinaryView | FixedSizeBinary(_), Type::Bytea) => formatted("\\x"),
         (FixedSizeBinary(16), _) if marks.has_uuids || *ty == Type::Uuid => each(&|row| {
             Ok(show(Value::Uuid(array.as_fixed_size_binary().value(row).try_into()?), &Type::Uuid))
