@@ -394,11 +394,12 @@ def close(name):
 # Explicit leases
 
 
-def acquire(name, where, mode=EXCLUSIVE, attach=True, has_request_id=False, waits=True, then=""):
+def acquire(name, where, mode=EXCLUSIVE, attach=True, has_request_id=False, waits=True, then="", is_default=False):
     """`then` is "fails" for a statement that fails after its grant, and "tries" for NULL in place of an error."""
     function = "lease_try_acquire" if then == "tries" else "lease_acquire"
     keys = "_range('" + where.name + "', $1::int, $2::int + 1" if where.is_range else f"('{where.name}', $1::int"
-    terms = f"mode => '{mode}', ttl => '1 hour', wait => '{'1 min' if waits else '0s'}', attach => {attach}"
+    terms = f"mode => '{mode}', ttl => '1 hour', wait => '{'1 min' if waits else '0s'}'"
+    terms += "" if is_default else f", attach => {attach}"
     call = f"{function}{keys}, {terms}" + f", request_id => '{{t}} {name}'" * has_request_id + ")"
 
     @statement(f"SELECT 1 / ({call} * 0)" if then == "fails" else f"SELECT {call}", *where.ids, keys=where.keys)
@@ -424,7 +425,9 @@ def acquire(name, where, mode=EXCLUSIVE, attach=True, has_request_id=False, wait
 
 def acquire_again(name, where):
     """With the request's id, as after a lost connection."""
-    sql = f"SELECT lease_acquire('{where.name}', $1::int, ttl => '1 hour', request_id => '{{t}} {name}')"
+    sql = (
+        f"SELECT lease_acquire('{where.name}', $1::int, ttl => '1 hour', attach => true, request_id => '{{t}} {name}')"
+    )
 
     @statement(sql, *where.ids)
     def effect(client):

@@ -47,11 +47,13 @@ class Story:
     rows: dict
     steps: tuple
     express_steps: int = EXPRESS_STEPS
+    attach_leases: bool = True
 
     def settings(self):
         fast_paths = [] if self.fast_paths else ["fast_paths = off"]
         lane = [] if self.express_steps == EXPRESS_STEPS else [f"express_steps = {self.express_steps}"]
-        return [f"SET leasegrid.{setting}" for setting in fast_paths + lane]
+        attach = [] if self.attach_leases else ["attach_leases = off"]
+        return [f"SET leasegrid.{setting}" for setting in fast_paths + lane + attach]
 
 
 @dataclass
@@ -191,7 +193,9 @@ class Author:
         rows = {(table, id): 10 * id for table in TABLES for id in IDS if self.chance(0.75)}
         # Half of the stories leave the express lane before one of its steps. That takes no throw from the rest.
         express_steps = min(random.Random(f"express {seed}").randrange(2 * EXPRESS_STEPS), EXPRESS_STEPS)
-        self.rehearsal = Rehearsal(Story(self.pick("plain", *INDEXES), self.chance(0.8), rows, (), express_steps))
+        self.attach_leases = random.Random(f"attach {seed}").random() < 0.6
+        index, fast_paths = self.pick("plain", *INDEXES), self.chance(0.8)
+        self.rehearsal = Rehearsal(Story(index, fast_paths, rows, (), express_steps, self.attach_leases))
         self.hot, self.names = dice.choice(IDS), 0
         # Each story leaves some things out, so that the rest meet more often.
         self.levels = dice.sample([READ_COMMITTED] * 2 + [REPEATABLE_READ, SERIALIZABLE], 2)
@@ -268,6 +272,8 @@ class Author:
                 "waits": waits,
                 "then": self.pick("", "", "fails", "" if waits else "tries"),
             }
+        # Every other call leaves out what the session's setting says.
+        terms["is_default"] = terms.get("attach", True) == self.attach_leases and self.names % 2 == 1
         return say.acquire(f"l{self.names}", where, has_request_id=self.chance(0.3), **terms)
 
     def read(self):

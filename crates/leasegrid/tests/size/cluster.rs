@@ -129,8 +129,12 @@ impl Cluster {
         cluster
     }
 
+    pub fn url(&self) -> &str {
+        &self.servers[0].1
+    }
+
     pub async fn connect(&self) -> Client {
-        Client::connect(&self.servers[0].1.parse().unwrap()).await.unwrap()
+        Client::connect(&self.url().parse().unwrap()).await.unwrap()
     }
 
     /// Returns how many rows it has read or written.

@@ -155,6 +155,19 @@ const OF_EVERY_NODE: [(&str, &str); 12] = [
     ("sessions", "SELECT count(*) FROM pg_stat_activity"),
 ];
 
+/// These run last, while `events` is published.
+const OF_REPLICATION: [(&str, &str); 6] = [
+    ("update", "UPDATE events SET at = 7 WHERE id = 7"),
+    ("insert and delete", "INSERT INTO events VALUES (-1, 0, ''); DELETE FROM events WHERE id = -1"),
+    ("position", "SELECT pg_current_wal_lsn()"),
+    (
+        "slot",
+        "SELECT pg_create_logical_replication_slot('s', 'pgoutput'); TABLE pg_replication_slots; SELECT pg_drop_replication_slot('s')",
+    ),
+    ("publish a small table", "CREATE PUBLICATION q FOR TABLE notes; DROP PUBLICATION q"),
+    ("publish a large table", "CREATE PUBLICATION q FOR TABLE steps; DROP PUBLICATION q"),
+];
+
 pub struct Form {
     pub name: String,
     pub messages: Vec<String>,
@@ -199,4 +212,8 @@ pub fn all() -> Vec<Form> {
     all.extend(ALONE.map(|(name, sql)| form("alone", name, sql, false)));
     all.extend(OF_EVERY_NODE.map(|(name, sql)| form("everywhere", name, sql, true)));
     all
+}
+
+pub fn of_replication() -> Vec<Form> {
+    OF_REPLICATION.map(|(name, sql)| form("replication", name, sql, true)).into()
 }

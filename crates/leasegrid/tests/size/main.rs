@@ -7,6 +7,7 @@ mod cluster;
 mod forms;
 #[path = "../in_process/mod.rs"]
 mod in_process;
+mod subscriber;
 mod tasks;
 
 use std::collections::BTreeMap;
@@ -53,7 +54,7 @@ fn exceptions() -> Vec<Exception> {
     all
 }
 
-/// `FORMS` is a regular expression for the names of those to run. The tasks run together, as `task`.
+/// `FORMS` is a regular expression for the names of those to run. The tasks and replication run together, as `task`.
 fn is_chosen(name: &str) -> bool {
     std::env::var("FORMS").map_or(true, |chosen| Regex::new(&chosen).unwrap().is_match(name))
 }

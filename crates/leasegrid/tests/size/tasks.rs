@@ -8,6 +8,8 @@ use lg_types::cluster::{Command, Control};
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, Cost, Meters};
+use crate::forms;
+use crate::subscriber::Subscriber;
 
 const SECOND: Duration = Duration::from_secs(1);
 /// A quiet tablet flushes within this time.
@@ -34,6 +36,10 @@ const WITH_SEQUELS: [(&str, &str); 4] = [
     ("flush of indexes", "DELETE FROM jobs WHERE no = 70"),
     ("new table", "CREATE TABLE fresh (id int PRIMARY KEY); INSERT INTO fresh VALUES (1)"),
 ];
+
+/// Each is written once while a slot of it is read.
+const PUBLISHED: [(&str, &str); 2] =
+    [("fresh", "UPDATE fresh SET id = 2"), ("events", "UPDATE events SET at = 8 WHERE id = 7")];
 
 struct Ledger {
     /// The latest idle period.
@@ -86,11 +92,31 @@ pub async fn costs(cluster: &mut Cluster) -> Vec<(String, Cost)> {
     }
     let spent = over_a_period(cluster, move_a_tablet).await;
     ledger.add("move", cluster, spent).await;
+    replicate(cluster, &mut ledger).await;
 
     cluster.network.pause(NodeId(cluster.members.len() as u16));
     sleep(LEAD).await;
     ledger.add_over("node away", over_a_period(cluster, async |_| {}).await, ledger.idle);
     ledger.costs
+}
+
+async fn replicate(cluster: &mut Cluster, ledger: &mut Ledger) {
+    for (table, write) in PUBLISHED {
+        cluster.run(&format!("CREATE PUBLICATION {table} FOR TABLE {table}")).await;
+        let mut subscriber = Subscriber::start(cluster.url(), table).await;
+        let spent = over_a_period(cluster, async |own| _ = own.run(write).await).await;
+        subscriber.await_commit().await;
+        drop(subscriber);
+        sleep(LEAD).await;
+        cluster.run(&format!("SELECT pg_drop_replication_slot('{table}')")).await;
+        ledger.add(&format!("slot of {table}"), cluster, spent).await;
+    }
+    let forms = forms::of_replication();
+    let costs = cluster.costs_of(&forms).await;
+    ledger.costs.extend(forms.into_iter().map(|form| form.name).zip(costs));
+    cluster.run("DROP PUBLICATION fresh, events").await;
+    cluster.settle().await;
+    ledger.idle = over_a_period(cluster, async |_| {}).await;
 }
 
 async fn move_a_tablet(cluster: &mut Cluster) {
