@@ -267,3 +267,11 @@ A model that had not written them read these. It found that the first could have
 | `generated/player.py` | A statement failed its story as a waiter if it showed `Lock` after 3 s. One that asks for a free key shows that too, and on a starved host a tablet took that long to change hands | Where no wait is expected, it counts as a waiter only if `leasegrid.waits` lists it. Any other that has no answer fails after 60 s, as before | As strict about waits: whoever has a holder in its way still fails. A statement that is merely slow now has 60 s in all cases, not only in some. No document promises 3 s |
 | `tokens_fall_after_accept_loss.py` | It needed a leader 4 s after it had killed three nodes | It asks for the list of losses up to ten times while no leader answers | As strict about tokens. The 4 s were no check, and nothing else is tried again |
 | `owner/loads.rs`, `owner/drained.rs` | Nothing | Their `Reading` has the default for its new field | As strict: no check changed |
+
+## Arguments of triggers, and rights to maintain
+
+| Test | What was wrong | Change | Verdict |
+|---|---|---|---|
+| `test_triggers.py`, stored arguments | It expected a wrong value of `TG_ARGV` | Sixteen bodies that would lose its bound must be refused | Stricter |
+| `test_generated_definitions.py` | It excused a refusal of `REINDEX` or `REFRESH` to one who is not the owner | The excuse is gone | Stricter |
+| `generated/statements.py`, acquires | Nothing | Some leave out `attach`, and a repeated one always says it | The same steps for each seed, and the same answers |
