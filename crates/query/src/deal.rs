@@ -75,7 +75,8 @@ pub struct Dealer {
 }
 
 struct Deck {
-    unplanned: VecDeque<KeyRange>,
+    /// Each tablet's range, with its number of files.
+    unplanned: VecDeque<(KeyRange, usize)>,
     tablets_of_round: usize,
     /// By site.
     hands: Vec<Hand>,
@@ -89,12 +90,23 @@ struct Hand {
     seen: Option<Instant>,
 }
 
+impl Deck {
+    /// How many of the next tablets would fill all hands.
+    fn tablets_that_fit(&self) -> usize {
+        let waiting = self.hands.iter().map(|hand| hand.parts.len()).sum();
+        let room = (shrunk(WAITING_PARTS, 1) * self.hands.len()).saturating_sub(waiting);
+        let left =
+            |room: &mut usize, (_, files): &(_, usize)| room.checked_sub(*files).map(|rest| *room = rest);
+        self.unplanned.iter().scan(room, left).count()
+    }
+}
+
 impl Dealer {
     pub fn new(
         table: usize,
         options: ScanOptions,
         scatters: bool,
-        unplanned: VecDeque<KeyRange>,
+        unplanned: VecDeque<(KeyRange, usize)>,
         sites: usize,
     ) -> Dealer {
         let hands = (0..sites).map(|_| Hand::default()).collect();
@@ -142,9 +154,12 @@ impl Dealer {
         statement: &Statement,
         pull: &Pull,
     ) -> Result<()> {
-        let count = deck.tablets_of_round.min(deck.unplanned.len());
-        let ranges =
-            Vec::from_iter(deck.unplanned.range(..count).filter_map(|range| range.intersect(&pull.range)));
+        // Each round waits for its slowest owner, so a scan that is sure to read all takes as few as it can.
+        let least = if self.scatters { deck.tablets_that_fit() } else { 0 };
+        let count = deck.tablets_of_round.max(least).min(deck.unplanned.len());
+        let ranges = Vec::from_iter(
+            deck.unplanned.range(..count).filter_map(|(range, _)| range.intersect(&pull.range)),
+        );
         let plans = ranges.iter().map(|range| statement.plan_scan(self.table, range, &pull.bounds));
         let mut parts = Vec::from_iter(try_join_all(Vec::from_iter(plans)).await?.into_iter().flatten());
         parts.retain(|part| part.may_have_rows(&self.options));

@@ -124,7 +124,7 @@ pub fn share_out(scans: Vec<Located>, roster: &Roster, plan: &Plan) -> Vec<Vec<S
     for Located { table, options, stretches } in scans {
         let (mut parts, mut unplanned) = (Vec::new(), VecDeque::new());
         for stretch in stretches {
-            unplanned.extend((!stretch.is_planned()).then_some(stretch.range));
+            unplanned.extend((!stretch.is_planned()).then_some((stretch.range, stretch.size.files)));
             parts.extend(stretch.parts.into_iter().filter(|part| part.may_have_rows(&options)));
         }
         // Scattered parts cannot be planned again one by one.

@@ -2,6 +2,7 @@
 
 mod telling;
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +18,8 @@ use crate::{Gateway, Session, Table};
 const KEEP_TERM: Duration = Duration::from_secs(15);
 /// Time for a reader to give this node up, and go on through another.
 const PORTABLE_TERM: Duration = Duration::from_secs(60);
-/// Some owner that is slow may have none of a statement's keys. After this, and a few round trips, it asks its own tablets.
+/// Some owner that is slow may have none of a statement's keys. After this, and a few round trips, it asks its own tablets,
+/// unless those are many.
 const ALL_OWNERS_WITHIN: Duration = Duration::from_millis(100);
 
 type Ranges = Vec<(TableId, KeyRange)>;
@@ -72,6 +74,13 @@ impl Snapshot {
     }
 }
 
+/// How long to wait for a round that would spare so many `tablets` a request to their stores each. Giving up sooner would
+/// load a cluster most just when it is slow.
+pub(crate) fn time_to_spare(map: &ClusterMap, tablets: usize) -> Duration {
+    const FOR_EACH_OF_A_NODE: Duration = Duration::from_millis(25);
+    FOR_EACH_OF_A_NODE * (tablets / map.nodes.len().max(1)) as u32
+}
+
 pub fn needs_real_snapshot() -> Error {
     error!(SNAPSHOT_TOO_OLD, "a snapshot that was guessed will not do")
 }
@@ -90,16 +99,29 @@ impl Gateway {
 
     /// Asks each tablet of `ranges` for the time, or each owner if that takes fewer messages.
     pub(crate) async fn snapshot_of(self: &Arc<Self>, ranges: Ranges) -> Result<Snapshot> {
-        let (map, patience) = (self.control.map(), ALL_OWNERS_WITHIN + 4 * self.net.round_trip());
+        let map = self.control.map();
         let is_wide = ranges
             .iter()
             .flat_map(|(table, range)| map.tablets_in(*table, range))
             .nth(map.nodes.len())
             .is_some();
-        if !(is_wide && matches!(timeout(patience, self.pass_all_clocks()).await, Ok(Ok(None)))) {
+        if !(is_wide && self.hear_owners(&map, &ranges).await) {
             self.time_in(&ranges).await?;
         }
         Ok(self.take_snapshot(Scope(Some(ranges.into())), None))
+    }
+
+    /// Returns whether all have answered, soon enough to spare the tablets of `ranges` the question.
+    async fn hear_owners(self: &Arc<Self>, map: &ClusterMap, ranges: &Ranges) -> bool {
+        let (mut round, patience) =
+            (pin!(self.pass_all_clocks()), ALL_OWNERS_WITHIN + 4 * self.net.round_trip());
+        let mut outcome = timeout(patience, &mut round).await;
+        // A count takes as long as the tablets are many, so the usual round does without.
+        if outcome.is_err() {
+            let tablets = ranges.iter().map(|(table, range)| map.tablets_in(*table, range).count()).sum();
+            outcome = timeout(time_to_spare(map, tablets).saturating_sub(patience), round).await;
+        }
+        matches!(outcome, Ok(Ok(None)))
     }
 
     /// A snapshot of one table that outlasts changes of owner from the start.

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use lg_rows::{ColumnBounds, Finding, ScanPart, Stretch};
@@ -12,13 +11,11 @@ use lg_types::{KeyRange, Result, Timestamp};
 use tokio::time::timeout;
 
 use crate::route::{Retry, Route};
+use crate::snapshot::time_to_spare;
 use crate::{Gateway, Snapshot, Table};
 
 /// With more tablets than this for each node, their ceilings cost far more than a change of the map.
 const WIDE: usize = 4;
-/// Without a leader, tablets save their own ceilings after all. That loads a cluster which may only be slow, so a scan
-/// first waits this long for each tablet that a node has of it.
-const COVER_WITHIN: Duration = Duration::from_millis(25);
 
 impl Gateway {
     pub async fn plan_scan(
@@ -75,6 +72,10 @@ impl Gateway {
                 }
             }
         }
+        // So many may all have one error to tell, such as a new layout.
+        if unheard.len() > map.nodes.len() {
+            stretches.extend(unheard.swap_remove(0).await?);
+        }
         stretches.extend(try_join_all(unheard).await?.into_iter().flatten());
         stretches.sort_unstable_by(|a, b| a.range.start.cmp(&b.range.start));
         Ok(stretches)
@@ -86,9 +87,10 @@ impl Gateway {
         if at <= map.scan_ceiling {
             return;
         }
-        let (tablets, nodes) = (map.tablets_in(table.id, range).count(), map.nodes.len());
-        if tablets > WIDE * nodes {
-            let patience = COVER_WITHIN * (tablets / nodes.max(1)) as u32 + 4 * self.net.round_trip();
+        let tablets = map.tablets_in(table.id, range).count();
+        if tablets > WIDE * map.nodes.len() {
+            // Without a leader, tablets save their own ceilings after all.
+            let patience = time_to_spare(&map, tablets) + 4 * self.net.round_trip();
             let _ = timeout(patience, self.control.propose(Command::CoverScan(at))).await;
         }
     }

@@ -32,7 +32,7 @@ macro_rules! groups {
     };
 }
 
-groups!(Reserve AwaitTurn Drain Lock LockBriefly KeepAlive Unlock Vouch Commit Prepare Decide KeepChanges Changed OutlineLeases);
+groups!(Reserve AwaitTurn Drain Lock LockBriefly KeepAlive Unlock Vouch Commit Prepare Decide KeepChanges Changed OutlineLeases Now);
 
 impl Node {
     pub(super) fn serve_together(self: &Arc<Self>) {

@@ -1,12 +1,15 @@
 //! A ceiling in the map stands in for those of a wide scan's tablets.
 
+use futures::FutureExt;
 use lg_tablet::protocol::*;
+use lg_txn::Table;
 use lg_types::cluster::Command;
 use lg_types::{KeyRange, Timestamp};
 use tokio::time::sleep;
 
 use crate::cluster::*;
 use crate::inheritance::{Change, undergo};
+use crate::spreading::cut;
 
 fn survey(at: Timestamp, is_covered: bool) -> Survey {
     Survey { range: KeyRange::default(), at, bounds: Vec::new(), most_files: 0, is_covered }
@@ -42,4 +45,23 @@ async fn no_successor_writes_beneath_a_covered_survey() {
         let granted = c.ask(TABLE, 1, lock(lg_types::TxnId(Timestamp(1)), 1)).await.unwrap();
         assert!(Timestamp(granted.token.0) > at, "{change:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_of_many_tablets_waits_longer_for_a_slow_owner_before_it_asks_them() {
+    let (c, _) = covered().await;
+    cut(&c, &Vec::from_iter(1..200)).await;
+    sleep(5 * SECOND).await;
+    let requests_beside = async |pause| {
+        let (before, mut session) = (c.gateway.host.meters.owner_requests.get(), c.gateway.session("test"));
+        let (owner, all) = (c.owner(), [(Table::system(TABLE), KeyRange::default())]);
+        c.network.pause(owner);
+        let resume = sleep(pause).map(|()| c.network.resume(owner));
+        tokio::join!(resume, session.snapshot(&all)).1.unwrap();
+        c.gateway.host.meters.owner_requests.get() - before
+    };
+    let usual = requests_beside(SECOND / 100).await;
+    assert_eq!(requests_beside(SECOND / 4).await, usual);
+    // It then asks its tablets, with one message for each owner.
+    assert_eq!(requests_beside(SECOND).await, usual + 1);
 }

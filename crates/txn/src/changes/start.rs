@@ -39,7 +39,7 @@ impl Gateway {
 
     pub(crate) async fn time_in(&self, ranges: &[(TableId, KeyRange)]) -> Result<Timestamp> {
         let clocks = ranges.iter().map(|(table, range)| async {
-            match self.ask_each(Table::system(*table), range, |_| Now).await {
+            match self.ask_all(Table::system(*table), range, Now).await {
                 // Dropped meanwhile. Whoever reads it will hear so.
                 Err(error) if error.state == SqlState::STALE_PLAN => Ok(Vec::new()),
                 clocks => clocks,
