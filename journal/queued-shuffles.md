@@ -3,15 +3,18 @@
 ## The problem
 
 On [50 machines](where-the-time-goes.md#on-a-history-with-50-machines), 32 analysts' joins took 144 s each, where one alone took 9. They began again 37 times. Updates' p99 was 1 to 4 s while they started,
-and the table gained 780 tablets, which merged only afterwards. The causes below come from reading the code against those figures. None was isolated on many machines.
+and the table gained 780 tablets, which merged only afterwards. A second such run counted each gateway's requests. The other causes come from reading the code against those figures, and no change was tried alone on many machines.
 
 | Cause | What followed | Change |
 |---|---|---|
+| A snapshot waited 100 ms for the slowest owner, and then asked every tablet for the time, which each confirmed with its stores | In one second, 30 gateways each sent about 8,000 requests. Lone joins did it too | It waits 25 ms for each tablet that a node has, and then asks them by owner |
 | Only memory limited queries, and the more nodes share a join, the less each needs. So all 32 ran at once | Each node opened thousands of streams together, and gave each join 30 ms at normal priority. All joins ended late | A role runs two large shuffles at a time |
 | So 32 snapshots lived for minutes | Every flush froze them. A tablet with a frozen snapshot cannot merge, while rising keys still had about three tablets a second cut ahead of them. That is the 780 | A queued `SELECT` gives up its snapshot, and its statement starts again with its turn in hand |
 | A tablet's memtables outlive its move by 60 s, and plans were older than that | 15 new starts | A query is planned after its wait |
 | Among many nodes, some are always slow. A join left them after a second, each time, and the third time also ran on its gateway alone | 22 new starts | Each further run first gets twice the time that was lost. Leaving a node by choice no longer counts as a loss |
-| A wide scan waited 100 ms for [its ceiling in the map](scans-by-tablets.md#one-ceiling-for-a-wide-scan), on hosts where an update's median was 60 | After a miss every tablet wrote to six stores, just when the cluster was slow. We do not know how often that happened | It waits 25 ms for each tablet that a node has |
+| A wide scan waited 100 ms for [its ceiling in the map](scans-by-tablets.md#one-ceiling-for-a-wide-scan), on hosts where an update's median was 60 | After a miss every tablet wrote to six stores, just when the cluster was slow. We do not know how often that happened | It waits as long as a snapshot does |
+| A survey that met a new layout asked each tablet alone, to hear the same error | Probably the 6,900 requests that one gateway sent just after `ADD COLUMN` | It asks one first |
+| The dealer planned 32 parts for each node in a round, from one tablet up, and each round waited for its slowest owner | Beside updates, a join sent next to nothing for 6 s of its 9 | A scan that will read all plans up to 128 for each node from the start |
 
 ## Options for the limit
 

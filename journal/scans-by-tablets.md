@@ -74,7 +74,7 @@ had 20,000 tablets write to six stores each, and waited for the slowest fsync. T
 | One tablet's ceiling stands for its table's | No tablet could open while that one is stuck |
 | **A ceiling in the map** | Raft orders it with the changes of owner, so every later successor has it. It costs one change of the map a second, and only while wide scans run |
 
-The gateway asks for it, and tells owners that they are covered. If no leader answers in 100 ms, tablets save their own, as before.
+The gateway asks for it, and tells owners that they are covered. If no leader answers [in time](queued-shuffles.md), tablets save their own, as before.
 A first scan of about 60 tablets, `task/scan` in the test of size, sent 31 kB before and 4.9 kB after.
 
 ## What it costs

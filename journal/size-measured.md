@@ -32,6 +32,9 @@ The same loads were then watched on 16 nodes, in a quick build, up to 5,947 tabl
 and tablets split where they are. While the count went from 1,887 to 3,154, one loader's node grew to 687 MiB, and fell back to 259 within 25 s. Near its limit a node refuses its sessions, whatever the budget.
 Later loads raised no node above 314 MiB, so the peak does not follow the cluster's tablets. What fills it was not traced. Next time, keep the loaders' nodes further from their limit, or make each load smaller.
 
+Since a crowded owner [hands its halves over](run-at-full-size.md#what-gave-way), we have run three such loads at once on 12, 16 and 64 nodes, up to 3,100 tablets. No node passed 250 MiB, and on 64 nodes none passed 90.
+So memory does not grow with the nodes. Two hundred were not tried again.
+
 The large run had 125 tablets on each owner, as 40 TB have 100, but its gateway had a twentieth of the parts to build for a migration.
 
 ## A REPEATABLE READ block

@@ -41,7 +41,7 @@ In the test of size that took a check from 27 kB to 5.3, nearly all of it tablet
 
 - **Owners push each message to their tablets.** With 200 gateways that is 80,000 visits a second. Tablets tick anyway, so they pull.
 - **Ask only the owners of a statement's tables.** We nearly built this, and it is wrong. A commit's time may come from a tablet of any table, and `NodeNow` waits for no prepare. So the round asks all owners.
-  An unrelated slow node would then hold up the statement, which falls back to its own tablets after 100 ms.
+  An unrelated slow node would then hold up the statement, which falls back to its own tablets after 100 ms, or [later if they are many](queued-shuffles.md).
 - **Guess the snapshot of a write with several reads.** It would end the last forms that ask every node. But a guess can fail after the statement has written or acted, and then needs a way back for each. Not built.
 - **Remember which tablets are empty.** A reader must ask them anyway, to be right. So they merge. Asking them by owner would save messages, but most of the cost is in reading their deletions.
 
