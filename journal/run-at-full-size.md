@@ -67,3 +67,15 @@ That is about 21 minutes. One run's p99 can be twice the next one's, so the rati
 So judge its speed in the first 30 s. It fails if a node of `--url` dies, since each runs a statement.
 
 Commit `bcb1e00f` has the probes as a patch, and `probes/table.py`, which makes the table from the results.
+
+## The second rehearsal
+
+Much has changed since the first, and none of it has run on separate machines. Fifty nodes are the fewest on which a join meets starved hosts as it does on 200. We ask:
+
+1. Do [the gateway's confirmations](renewals-beside-ill-machines.md) keep renewals under 200 ms?
+2. Is a join over the history still four times slower?
+3. Was it the migration or the 32 joins that took updates' p99 to 2.1 s, and why?
+4. Can an archive of the history be followed within minutes, with an S3 server spread over the nodes' own disks?
+5. Do the steps for power loss and for `--route` work?
+
+The run on 200 then asks the two questions at the top, and whether the five goals of [the manual's table](../docs/scaling.md#how-fast-is-the-main-job) that it missed are now met.
