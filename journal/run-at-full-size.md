@@ -79,3 +79,6 @@ Much has changed since the first, and none of it has run on separate machines. F
 5. Do the steps for power loss and for `--route` work?
 
 The run on 200 then asks the two questions at the top, and whether the five goals of [the manual's table](../docs/scaling.md#how-fast-is-the-main-job) that it missed are now met.
+
+That rehearsal left one more question, for another ten minutes on 50 machines. Updates waited for seconds while machines were a quarter idle. Do they wait in [admission](admission-by-delay.md), and does a larger least window help?
+One machine cannot say, since the cause seems to be hosts that withhold a machine's cores in spells.

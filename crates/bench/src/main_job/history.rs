@@ -4,6 +4,7 @@
 //! Each node makes a range of its own in few, long statements. A table's loads commit one at a time, so many short ones
 //! would mostly wait.
 
+use std::collections::HashSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -20,14 +21,18 @@ use super::progress_bar;
 /// In one statement, which a failure wastes.
 const MOST_ROWS: u64 = 32_000_000;
 
+/// Adds what the table lacks of it.
 pub async fn load(urls: &[Url], watcher: &mut Client, data: Tidewater) -> Result<()> {
-    let (progress, saved) = (progress_bar("loading the history", data.history), ProgressBar::hidden());
-    let loaders = urls.iter().zip(shares(data, urls.len() as u64)).map(async |(url, share)| {
+    let copies = missing(watcher, data).await?;
+    let rows = statements(data, &copies).map(|ages| ages.end - ages.start).sum();
+    let (progress, saved) = (progress_bar("loading the history", rows), ProgressBar::hidden());
+    let shares = copies.chunks(copies.len().div_ceil(urls.len()).max(1));
+    let loaders = urls.iter().zip(shares).map(async |(url, share)| {
         let mut client = Client::connect(url).await?;
         // With more workers, rows would cross the network unencoded and out of order.
         client.run("SET leasegrid.workers = 1").await?;
-        for first in share.clone().step_by(MOST_ROWS as usize) {
-            let (ages, started) = (first..share.end.min(first + MOST_ROWS), Instant::now());
+        for ages in Vec::from_iter(statements(data, share)) {
+            let started = Instant::now();
             while let Err(error) = client.run(&insert(data, &ages)).await {
                 pause_or_fail(error, started).await?;
             }
@@ -50,14 +55,29 @@ pub async fn load(urls: &[Url], watcher: &mut Client, data: Tidewater) -> Result
 }
 
 /// The first so many shipments are copied again and again.
-fn originals(data: Tidewater) -> u64 {
+pub fn originals(data: Tidewater) -> u64 {
     data.shipments.min(1_000_000)
 }
 
-/// Each loader's ages, where the shipment with id -1 has age 0.
-fn shares(data: Tidewater, loaders: u64) -> impl Iterator<Item = Range<u64>> {
-    let (history, each) = (data.history, data.history.div_ceil(loaders).max(originals(data)));
-    (0..history).step_by(each as usize).map(move |first| first..history.min(first + each))
+/// The numbers of the copies that the table lacks, from the youngest. A statement makes whole copies, so one row tells.
+pub async fn missing(client: &mut Client, data: Tidewater) -> Result<Vec<u64>> {
+    let (size, mut missing) = (originals(data), Vec::new());
+    for some in Vec::from_iter(0..data.history.div_ceil(size)).chunks(1000) {
+        let ids = Vec::from_iter(some.iter().map(|copy| format!("-{}", copy * size + 1))).join(", ");
+        let found = format!("SELECT (-1 - id) / {size} FROM bench_shipments WHERE id IN ({ids})");
+        let found = client.run(&found).await?.rows;
+        let found = found.iter().map(|row| row.get(0)).collect::<Result<HashSet<u64>, _>>()?;
+        missing.extend(some.iter().filter(|copy| !found.contains(copy)));
+    }
+    Ok(missing)
+}
+
+/// Each statement's ages, where the shipment with id -1 has age 0.
+fn statements(data: Tidewater, copies: &[u64]) -> impl Iterator<Item = Range<u64>> {
+    let size = originals(data);
+    let runs =
+        copies.chunk_by(|a, b| a + 1 == *b).flat_map(move |run| run.chunks((MOST_ROWS / size) as usize));
+    runs.map(move |run| run[0] * size..data.history.min((run[0] + run.len() as u64) * size))
 }
 
 /// The originals are read once, and the series passes through them in the order of keys, so no merge follows.

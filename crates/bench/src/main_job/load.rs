@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use indicatif::ProgressBar;
 use lg_client::{Client, Url};
@@ -43,21 +43,28 @@ pub async fn load(urls: &[Url], data: Tidewater) -> Result<()> {
     });
     try_join_all(loaders).await?;
     progress.finish_and_clear();
+    client.run(&format!("INSERT INTO bench_setup VALUES ({}, {})", data.seed as i64, data.shipments)).await?;
     finish(urls, &mut client, data).await
 }
 
-/// Puts a history under the tables of an earlier run that had none.
-pub async fn add_history(urls: &[Url], data: Tidewater) -> Result<()> {
-    let mut client = Client::connect(&urls[0]).await?;
-    // Tables with half a history must not be reused.
-    client.run("DELETE FROM bench_setup").await?;
-    finish(urls, &mut client, data).await
+/// The tables of an earlier run. Unless `history` is 0, they get what they lack of one that long.
+pub async fn reuse(urls: &[Url], client: &mut Client, history: u64) -> Result<Tidewater> {
+    let found = describe(client).await?;
+    if history == 0 {
+        let is_whole = history::missing(client, found).await?.is_empty();
+        ensure!(is_whole, "these tables' history is unfinished: give its --history again");
+        return Ok(found);
+    }
+    // Only a history's oldest copy of the shipments may be a part of them.
+    let can_grow = found.history < history && found.history.is_multiple_of(history::originals(found));
+    ensure!(can_grow || found.history == history, "these tables already have a history of {}", found.history);
+    let data = Tidewater { history, ..found };
+    finish(urls, client, data).await.map(|()| data)
 }
 
 async fn finish(urls: &[Url], client: &mut Client, data: Tidewater) -> Result<()> {
     history::load(urls, client, data).await.context("loading the history")?;
     client.run("VACUUM ANALYZE").await?;
-    client.run(&format!("INSERT INTO bench_setup VALUES ({}, {})", data.seed as i64, data.shipments)).await?;
     Ok(())
 }
 
@@ -98,7 +105,7 @@ async fn copy(
 }
 
 /// What an earlier run loaded.
-pub async fn describe(client: &mut Client) -> Result<Tidewater> {
+async fn describe(client: &mut Client) -> Result<Tidewater> {
     let context = "--reuse needs the tables of an earlier run";
     let setup = client.run("SELECT seed, shipments FROM bench_setup").await.context(context)?;
     let setup = setup.only_row().context(context)?;

@@ -62,7 +62,7 @@ pub struct Options {
     #[arg(long, default_value_t = 10_000_000, value_parser = clap::value_parser!(u64).range(10_000..=1 << 32))]
     pub shipments: u64,
     /// Put this many shipments of earlier years under those. Joins then pick the present ones by `updated_at`.
-    /// With `--reuse`, they are added to tables that have none.
+    /// With `--reuse`, the tables get those that they lack, so a load that was interrupted goes on.
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=1 << 40))]
     pub history: u64,
     /// Decides the data and the traffic. Random by default.
@@ -155,13 +155,7 @@ impl MainJob {
         };
         let started = Instant::now();
         let data = if options.reuse {
-            let mut data = load::describe(&mut client).await?;
-            if ![0, data.history].contains(&options.history) {
-                ensure!(data.history == 0, "these tables already have a history of {}", data.history);
-                data.history = options.history;
-                load::add_history(&options.url, data).await?;
-            }
-            data
+            load::reuse(&options.url, &mut client, options.history).await?
         } else {
             let data = Tidewater {
                 seed: options.seed.unwrap_or_else(|| fastrand::u64(..1 << 32)),

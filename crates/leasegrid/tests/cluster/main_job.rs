@@ -69,6 +69,27 @@ async fn the_checker_catches_a_duplicate_row_and_a_gap() {
     assert!(MainJob::prepare(&again).await.err().unwrap().to_string().contains("cannot be reused"));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn an_unfinished_history_is_refused_and_can_be_completed() {
+    let cluster = Cluster::start();
+    let urls: Vec<_> = cluster.urls().iter().map(|url| url.parse().unwrap()).collect();
+    let mut client = Client::connect(&urls[0]).await.unwrap();
+    let prepare = async |reuse, history| {
+        let options = Options { shipments: 10_000, reuse, history, ..Options::new(urls.clone()) };
+        MainJob::prepare(&options).await.map_err(|error| format!("{error:#}"))
+    };
+    prepare(false, 40_000).await.unwrap();
+    client.run("DELETE FROM bench_shipments WHERE id BETWEEN -20000 AND -10001").await.unwrap();
+    assert!(prepare(true, 0).await.err().unwrap().contains("unfinished"));
+
+    prepare(true, 45_000).await.unwrap();
+    let old = client.run("SELECT count(*), min(id) FROM bench_shipments WHERE id < 1").await.unwrap();
+    let old = old.only_row().unwrap();
+    assert_eq!((old.get(0), old.get(1)), (Ok(45_000_i64), Ok(-45_000_i64)));
+    prepare(true, 0).await.unwrap().finish(None, Vec::new()).await.unwrap().verdict().unwrap();
+    assert!(prepare(true, 50_000).await.err().unwrap().contains("already have a history of 45000"));
+}
+
 #[test]
 fn routed_orders_are_all_answered_and_need_a_connection_to_each_node() {
     let cluster = Cluster::start();
