@@ -41,8 +41,7 @@ struct Descent {
 }
 
 impl Window {
-    pub fn new(size: f64) -> Window {
-        let least = (size / 32.0).max(1.0);
+    pub fn new(size: f64, least: f64) -> Window {
         Window {
             size,
             usual: size,
