@@ -47,14 +47,6 @@ pub struct Size {
     pub is_for_all: bool,
 }
 
-impl Size {
-    /// However slow the probes. A host that withholds its cores in spells delays them whatever is admitted, and
-    /// fewer places would not carry a gateway's ordinary work. An owner has a line at each gateway, so those go lower.
-    fn least(self) -> f64 {
-        if self.is_for_all { 16.0 } else { (f64::from(self.usual) / 4.0).min(4.0) }
-    }
-}
-
 /// What a gateway's lines know together.
 #[derive(Default)]
 pub struct Common {
@@ -139,7 +131,7 @@ pub struct Place {
 
 impl Line {
     pub fn new(size: Size, common: Arc<Common>) -> Arc<Line> {
-        let (window, last_round) = (Window::new(size.usual.into(), size.least()), Instant::now());
+        let (window, last_round) = (Window::new(size.usual.into()), Instant::now());
         let (waiters, flow, probes, has_waiters, has_rounds, is_suspect) = Default::default();
         let state =
             Mutex::new(State { waiters, window, flow, probes, last_round, starts: 0, has_answers: false });

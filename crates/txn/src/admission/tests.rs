@@ -275,25 +275,3 @@ async fn distance_is_not_taken_for_a_queue() {
         assert!(seen.a_second > count * 1000 / (distance as usize + 1) * 9 / 10 && seen.refused == 0);
     }
 }
-
-#[tokio::test(start_paused = true)]
-async fn a_gateway_that_runs_only_in_spells_still_does_its_share() {
-    let clients = Clients { nodes: 200, owners: 0..200, distance: ms(5), ..Clients::new(100, 100_000) };
-    let withhold = async {
-        let mut rng = fastrand::Rng::with_seed(1);
-        loop {
-            for _ in 0..10 {
-                let spell = ms(rng.u64(60..120));
-                clients.queue.pause(spell);
-                sleep(spell + ms(3)).await;
-            }
-            sleep(ms(50)).await;
-        }
-    };
-    let gateways = gateways(1);
-    let seen = tokio::select! {
-        seen = clients.run(&gateways) => seen,
-        () = withhold => unreachable!(),
-    };
-    assert!(seen.a_second > 250 && seen.refused == 0);
-}

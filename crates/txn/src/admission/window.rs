@@ -41,7 +41,8 @@ struct Descent {
 }
 
 impl Window {
-    pub fn new(size: f64, least: f64) -> Window {
+    pub fn new(size: f64) -> Window {
+        let least = (size / 32.0).max(1.0);
         Window {
             size,
             usual: size,
