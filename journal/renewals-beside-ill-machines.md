@@ -46,10 +46,18 @@ Another of the old build had a p50 of 3 ms, presumably since that owner had lost
 
 ### What tests its safety
 
-Left alone, the simulator took this path in 3 of 926 renewals. So in odd seeds its gateways now take any queue for slow, which sends about three quarters that way. Of those seeds, 1,000 passed.
+Left alone, the simulator took this path in 3 of 926 renewals. So in odd seeds its gateways take every owner for slow. We planted a bug, a gateway that never asks the stores:
 
-**That says little of deposed owners.** With a planted bug, a gateway that never asks the stores, about 2,700 such seeds passed too. Presumably the window is too short: an owner that is cut off forgets its queue after 1 s, and then confirms for itself.
-Only `the_word_of_an_owner_that_was_replaced_unawares_renews_nothing` fails under that bug.
+| The simulator | Seeds that caught it |
+|---|--:|
+| Takes any queue for slow. An owner that is cut off forgets its queue after 1 s, and then confirms for itself | 0 of 2,700 |
+| Takes every owner for slow | 0 of 1,000 |
+| Also has holders that renew for up to 2 s on end | 0 of 1,000 |
+| The same for up to 8 s, as it is now | 1 of 6,100 |
+
+In that seed an owner was stopped for 5 s, woke, and renewed for a client of its own. We had guessed that the window was too short, but a seed also had only a few renewals.
+So a run of 100,000 seeds would find this bug, and the 10,000 of `scripts/planted-bugs` might not: it is not among that script's.
+`the_word_of_an_owner_that_was_replaced_unawares_renews_nothing` fails under it every time.
 
 ## Renewals for moving tablets: not solved
 

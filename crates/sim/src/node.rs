@@ -19,7 +19,7 @@ pub type Services = Arc<Node>;
 pub struct Sizes {
     pub nodes: u16,
     pub shape: Shape,
-    /// Gateways confirm most renewals for their owners, and not one in hundreds.
+    /// Gateways confirm all renewals for their owners, and not one in hundreds.
     pub bears_no_queue: bool,
     remove_after: Duration,
     /// Each start of a node finds a disk of up to this many times the least size, which keeps shards moving.

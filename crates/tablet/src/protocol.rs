@@ -821,7 +821,7 @@ impl RenewAll {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RenewSoon {
     pub renew: Renew,
-    /// It does so if its own confirmations queue for longer. `None` if the sender does not know the epoch's log.
+    /// It does so if its own confirmations queue for this long. `None` if the sender does not know the epoch's log.
     pub bearable: Option<Duration>,
 }
 

@@ -21,7 +21,7 @@ const HARMLESS: Duration = Duration::from_millis(8);
 const PATIENCE: Duration = Duration::from_millis(250);
 
 impl Gateway {
-    /// Takes every owner with any queue for slow. For the simulator, where few would be.
+    /// Takes every owner for slow. For the simulator, where few would be, and fewer once deposed.
     pub fn bear_no_queue(&self) {
         self.bears_no_queue.store(true, Relaxed);
     }

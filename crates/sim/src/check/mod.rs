@@ -88,7 +88,12 @@ fn check_errors(record: &Record) -> Verdict {
     ];
     let failures = [S::OUTCOME_UNKNOWN, S::SYSTEM_ERROR, S::SNAPSHOT_TOO_OLD];
     for (op, error) in record.ops.iter().filter_map(|op| Some((op, op.error()?))) {
-        if error.state == S::CONTENDED && op.prize.is_some() {
+        // An owner declines to return a row of 8 KiB. SQL would then write it under a lease.
+        let is_long = |register: &i64| {
+            record.writes_of(*register).iter().map(|write| write.to_string().len() + 1).sum::<usize>() > 8000
+        };
+        let is_declined = error.state == S::TOO_COSTLY && op.registers.iter().any(is_long);
+        if is_declined || error.state == S::CONTENDED && op.prize.is_some() {
             continue;
         }
         let is_failure = failures.contains(&error.state) || error.state.as_str().starts_with("53");

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use lg_txn::{LeaseName, Terms};
 use lg_types::{Mode, Span, Token};
+use tokio::time::{Instant, sleep};
 
 use super::Client;
 use crate::history::{Kind, OpId};
@@ -34,7 +35,8 @@ impl Client {
                 (lease.registers[self.rng.usize(..lease.registers.len())], Some(lease.acquire));
             match (self.rng.u8(..12), mode) {
                 (0, _) => self.rest(2 * ttl).await,
-                (1..=3, _) => self.renew(lease, LeaseName::Token(lease.token)).await,
+                (1, _) if self.rng.bool() => self.keep(lease, ttl).await,
+                (1..=3, _) => drop(self.renew(lease, LeaseName::Token(lease.token)).await),
                 (4..=6, _) | (_, Mode::Shared) => self.read(register, under).await,
                 (7..=8, _) => self.apply(register, under).await,
                 _ => {
@@ -94,15 +96,28 @@ impl Client {
         let Some(lease) = self.workload.shared.lock().pool.iter().rev().nth(age).cloned() else { return };
         let name = LeaseName::Keyed(self.workload.table.id, table::key(lease.registers[0]), lease.token);
         match self.rng.u8(..6) {
-            0 => self.renew(&lease, name).await,
+            0 => drop(self.renew(&lease, name).await),
             1 => self.release(&lease, name).await,
             _ => drop(self.transfer(&lease.registers[..1], Some(lease.acquire), Some(lease.token)).await),
         }
     }
 
-    async fn renew(&mut self, lease: &Lease, name: LeaseName) {
+    /// Only renews, for long enough that a deposed owner's successor may grant the lease to another.
+    async fn keep(&mut self, lease: &Lease, ttl: Duration) {
+        let until = Instant::now() + Duration::from_millis(self.rng.u64(..8000));
+        while self.renew(lease, LeaseName::Token(lease.token)).await
+            && Instant::now() < until
+            && !self.workload.is_over()
+        {
+            sleep(ttl / 3).await;
+        }
+    }
+
+    async fn renew(&mut self, lease: &Lease, name: LeaseName) -> bool {
         let op = self.workload.history.begin(Kind::Renew, &lease.registers, Some(lease.acquire));
-        self.workload.history.end(op, self.session.renew(name).await);
+        let renewed = self.session.renew(name).await;
+        self.workload.history.end(op, renewed.clone());
+        renewed.is_ok()
     }
 
     async fn release(&mut self, lease: &Lease, name: LeaseName) {

@@ -348,7 +348,7 @@ impl Serve for RenewSoon {
     fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Self::Answer, After)> {
         let (live, after) = self.renew.step(tablet, progress)?;
         let is_slow =
-            self.bearable.is_some_and(|bearable| tablet.saving.log().confirmation_queue() > bearable);
+            self.bearable.is_some_and(|bearable| tablet.saving.log().confirmation_queue() >= bearable);
         let after = if after == After::Confirmed && is_slow { After::Nothing } else { after };
         Ok((Renewed { live, is_confirmed: after != After::Nothing }, after))
     }
