@@ -80,6 +80,23 @@ def sorter(client: Client) -> Iterator[None]:
         yield
 
 
+def dawdler(client: Client) -> Iterator[None]:
+    """Takes a scan or a join slowly through a cursor, so that workers fail after its first row."""
+    queries = [STREAM, STREAM + " ORDER BY a.id", "SELECT batch, id * id, stamp, stamp FROM cargo"]
+    while True:
+        with client.op("join", query=client.random.choice(queries)) as op:
+            client.sql(f"BEGIN; DECLARE slow CURSOR FOR {op['query']}")
+            rows = []
+            while page := client.sql("FETCH 3000 FROM slow"):
+                rows += page
+                time.sleep(client.random.uniform(0, 0.8))
+            client.sql("COMMIT")
+            op.data.update(rows=summarize(rows), ordered=True)
+            if "ORDER BY" in op["query"]:
+                op.data["ordered"] = rows == sorted(rows, key=lambda row: row[1])
+        yield
+
+
 def peeker(client: Client) -> Iterator[None]:
     """Reads by key, half the time among a few rows, which owners will have cached from before their last restamp."""
     while True:

@@ -27,7 +27,7 @@ def check(record: Record) -> Violations:
                 yield "xact-status", f"{op} has an id that was given out before"
             truth[op["xid"]] = "committed" if times[entry] and attempts[entry] is op else "aborted"
     yield from check_statuses(record.ok("status"), truth)
-    copies = [op for op in record.ok("page", "revisit") if "rows" in op.data]
+    copies = [op for op in record.ok("page", "revisit", "replica") if "rows" in op.data]
     yield from check_audits(record.ok("audit") + copies, saved)
 
 

@@ -16,8 +16,8 @@ logging.getLogger("psycopg").setLevel(logging.ERROR)  # it warns of each pipelin
 
 
 class Client:
-    def __init__(self, name: str, urls: list[str], record: Record, seed: int) -> None:
-        self.name, self.urls, self.record, self.seed = name, urls, record, seed
+    def __init__(self, name: str, urls: list[str], record: Record, seed: int, **identity: str) -> None:
+        self.name, self.urls, self.record, self.seed, self.identity = name, urls, record, seed, identity
         self.random = random.Random(f"{seed} {name}")
         self.connection: psycopg.Connection[Any] | None = None
         self.node = 0
@@ -25,7 +25,7 @@ class Client:
         self.connected = 0.0
 
     def sibling(self, suffix: str) -> "Client":
-        return Client(self.name + suffix, self.urls, self.record, self.seed)
+        return Client(self.name + suffix, self.urls, self.record, self.seed, **self.identity)
 
     def new_id(self) -> str:
         self.ids += 1
@@ -42,7 +42,7 @@ class Client:
 
     def login(self) -> dict[str, str]:
         """What replaces the URLs' administrator."""
-        return {}
+        return self.identity
 
     def connect(self) -> psycopg.Connection[Any]:
         while not self.connection:

@@ -17,7 +17,7 @@ import psycopg
 from record import Record
 
 NODES = list(range(1, 9))  # unless a mix has more
-NODE_FLAGS = ["--", "--split-kib", "512"]  # small tablets, so that they split and move during the run
+NODE_FLAGS = {"--split-kib": "512"}  # small tablets, so that they split and move during the run
 
 
 def alive(pid: int) -> bool:
@@ -51,7 +51,8 @@ class Cluster:
         zones: int = 0,
     ) -> None:
         self.program, self.directory, self.port, self.record = program, directory, port, record
-        self.zones, self.flags = zones, [*([f"--zones={zones}"] if zones else []), *NODE_FLAGS, *flags]
+        latest = NODE_FLAGS | dict(zip(flags[::2], flags[1::2], strict=True))  # a node takes each flag once
+        self.zones, self.flags = zones, [*([f"--zones={zones}"] if zones else []), "--", *map("=".join, latest.items())]
         self.pids: dict[int, int] = {}
         self.members = list(range(1, size + 1))  # without the removed
         self.client_urls: list[str] = []  # by node; clients share this list, and so find new nodes
@@ -88,6 +89,9 @@ class Cluster:
         self.pids = self.launch(env)
         for node in set(self.members) - self.pids.keys():
             self.record.begin("exit", node).finish("ok", "it did not stay up")
+
+    def shut_down(self) -> None:
+        self.command("down")
 
     def note_exits(self) -> None:
         for node, pid in list(self.pids.items()):

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import shutil
 import threading
 import time
 import traceback
@@ -14,10 +15,11 @@ import links
 import loads
 import mirrors
 import names
+import roles
 import tide
 from client import Client
 from cluster import Cluster, Lab
-from mixes import Mix, Workload
+from mixes import SUPERUSERS, Mix, Workload
 from record import Op
 from upheavals import Upheavals
 
@@ -88,10 +90,14 @@ class Load:
         self.admin.connect()
         for statement in chains.SCHEMA + ledger.SCHEMA + cargo.SCHEMA + names.SCHEMA + tide.SCHEMA + mix.schema:
             self.admin.sql(statement)
+        owner = roles.hand_over(self.admin) if mix.ordinary else {}
         self.admin.close()
-        workloads = [workload for workload, count in mix.clients.items() for _ in range(count)]
-        clients = [Client(str(i), self.admin.urls, self.record, seed) for i in range(len(workloads))]
-        self.threads = [spawn(*pair, self.stop) for pair in zip(workloads, clients, strict=True)]
+        self.threads = []
+        for i, workload in enumerate(workload for workload, count in mix.clients.items() for _ in range(count)):
+            identity = {"options": mix.options[i % len(mix.options)], **({} if workload in SUPERUSERS else owner)}
+            self.threads.append(
+                spawn(workload, Client(str(i), self.admin.urls, self.record, seed, **identity), self.stop)
+            )
 
     def finish(self) -> None:
         """Stops the clients, and reads what is left."""
@@ -118,7 +124,7 @@ def restore(cluster: Cluster, archived: bool) -> bool:
             cluster.command("backup", backup)
         cluster.end(cluster.members)
         for node in cluster.members:
-            cluster.node_directory(node).rename(cluster.directory / f"before-restore-{node}")
+            shutil.move(cluster.node_directory(node), cluster.directory / f"before-restore-{node}")
         cluster.start()
         source = mirrors.archive(cluster, "restore") if archived else ["restore", "--trust-dates", backup]
         cluster.run(*source, "--dir", str(cluster.directory))

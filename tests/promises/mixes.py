@@ -7,10 +7,12 @@ from typing import Literal
 import archive
 import berths
 import cargo
+import cells
 import chains
 import drums
 import kin
 import ledger
+import listeners
 import loads
 import mirrors
 import names
@@ -19,7 +21,9 @@ import parcels
 import remodel
 import roles
 import rules
+import subscription
 import tide
+import triggers
 import twins
 import yard
 from client import Client
@@ -43,6 +47,17 @@ class Mix:
     restores: bool = False  # whether the run ends with a backup, and its restore
     archived: bool = False  # whether an archive follows the run, and is restored at its end
     finale: list[tuple[str, int]] = dataclasses.field(default_factory=list)  # faults that come last, in this order
+    options: list[str] = dataclasses.field(default_factory=lambda: [""])  # of sessions, dealt to the clients in turn
+    shrunk: bool = False  # whether the nodes' batches and thresholds are a few rows
+    ordinary: bool = False  # whether clients log in as the tables' owner, who is no superuser
+
+    def as_ordinary_role(self) -> "Mix":
+        """A right comes and goes meanwhile, so that nodes keep having to renew what they know of rights."""
+        mix = dataclasses.replace(self, ordinary=True)
+        if roles.warden not in mix.clients:
+            mix.clients = self.clients | {roles.warden: 1, roles.guest: 4}
+            mix.schema, mix.work = self.schema + roles.SCHEMA, [*self.work, "permit", "visit"]
+        return mix
 
     @property
     def loopback_only(self) -> bool:
@@ -93,6 +108,12 @@ ORDERS: dict[Workload, int] = {
     **{orders.buyer: 8, orders.drawer: 2, orders.worker: 5, orders.builder: 1, chains.sprinter: 5},
     **{berths.mover: 3, berths.watcher: 5, berths.spotter: 2, berths.volunteer: 3, tide.planter: 1},
 }
+WIRED: dict[Workload, int] = {
+    **{ledger.teller: 6, chains.holder: 3, chains.sprinter: 2, triggers.reconciler: 1, triggers.witness: 4},
+    **{listeners.listener: 3, subscription.subscriber: 1},
+}
+SUPERUSERS = {roles.warden, subscription.subscriber, tide.surveyor, archive.meter}
+EXPRESS_STEPS = ["", *(f"-c leasegrid.express_steps={steps}" for steps in (1, 2, 3)), ""]
 ORDERS_WORK = [*WORK, "order", "draw", "take", "build", "compare", "shift", "watch", "spot", "enrol"]
 MIXES = {
     "contended": Mix(CONTENDED, WORK),
@@ -167,6 +188,25 @@ MIXES = {
         [*WORK, "page", "moment"],
         schema=mirrors.SCHEMA,
         archived=True,
+    ),
+    "cells": Mix(
+        FEW | {cells.owner: cells.TABLES * cells.OWNERS, cells.tinkerer: 1},
+        [*WORK, "cells", "tinker"],
+        schema=cells.SCHEMA,
+        node_flags=["--split-kib", "4", "--segment-kib", "32"],
+        shrunk=True,
+    ),
+    "wired": Mix(
+        FEW | WIRED,
+        [*WORK, "reconcile", "witness", "hear", "replica"],
+        schema=triggers.SCHEMA + listeners.SCHEMA + subscription.SCHEMA,
+        endings=[triggers.read_all],
+        options=EXPRESS_STEPS,
+    ),
+    "migrate": Mix(
+        FEW | {remodel.migrator: 1, chains.holder: 6, chains.sprinter: 5, chains.keeper: 4, cargo.dawdler: 3},
+        [*WORK, "migrate", "compare"],
+        options=EXPRESS_STEPS,
     ),
     "upgrade": Mix(
         CONTENDED, WORK, often="mingle", finale=[("finalize", 8), ("wipe", 2), ("blackout", 2), ("pause", 2)]

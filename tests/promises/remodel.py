@@ -28,6 +28,17 @@ CHANGES = {
     ],
     "replace": [LOCK, SUCCESSOR, FILL, "DROP TABLE chains", "ALTER TABLE successor RENAME TO chains"],
 }
+MIGRATIONS = [  # these alter no stored value, and so wait for no lease
+    "ALTER TABLE chains ADD COLUMN IF NOT EXISTS extra integer DEFAULT 7",
+    "ALTER TABLE chains DROP COLUMN IF EXISTS extra",
+    "CREATE INDEX IF NOT EXISTS chains_length ON chains (length(marks))",
+    "CREATE INDEX CONCURRENTLY IF NOT EXISTS chains_length ON chains (length(marks))",
+    "DROP INDEX IF EXISTS chains_length",
+    "ALTER TABLE chains SET (keep_changes = '1 minute')",
+    "ALTER TABLE chains RESET (keep_changes)",
+    "ALTER TABLE chains DROP CONSTRAINT IF EXISTS sound, ADD CONSTRAINT sound CHECK (id >= 0)",
+]
+BY_LENGTH = "SELECT id, length(marks) FROM chains WHERE length(marks) >= 0 ORDER BY length(marks) LIMIT 99"
 UNLEASED = [
     "TRUNCATE sealed",
     "UPDATE sealed SET spare = 2 WHERE id = 1",
@@ -46,6 +57,21 @@ def builder(client: Client) -> Iterator[None]:
             else:
                 client.commit(op)
         time.sleep(client.random.uniform(0.3, 1.5))
+        yield
+
+
+def migrator(client: Client) -> Iterator[None]:
+    """Must succeed beside leases that are never given up. An index must have the writes of earlier holders too."""
+    while True:
+        with client.op("migrate", statement=client.random.choice(MIGRATIONS)) as op:
+            client.sql(op["statement"])
+        time.sleep(client.random.uniform(0, 0.5))
+        with client.op("compare") as op:
+            client.sql("BEGIN ISOLATION LEVEL REPEATABLE READ")
+            op.data["scanned"] = sorted(client.sql("SELECT id, length(marks) FROM chains"))
+            op.data["found"] = sorted(client.sql(BY_LENGTH))
+            op.data["indexed"] = "chains_length" in str(client.sql(f"EXPLAIN {BY_LENGTH}"))
+            client.sql("COMMIT")
         yield
 
 

@@ -7,9 +7,11 @@ from collections import Counter, defaultdict
 import check_archive
 import check_berths
 import check_cargo
+import check_cells
 import check_chains
 import check_kin
 import check_ledger
+import check_listeners
 import check_loads
 import check_members
 import check_mirrors
@@ -19,6 +21,7 @@ import check_parcels
 import check_rules
 import check_service
 import check_tide
+import check_triggers
 import check_twins
 import check_yard
 import links
@@ -40,13 +43,15 @@ def violations(record: Record) -> Violations:
     yield from check_twins.check(record)
     yield from check_kin.check(record)
     yield from check_yard.check(record)
+    yield from check_cells.check(record)
+    yield from check_triggers.check(record)
     yield from check_mirrors.check(record)
     yield from check_members.check(record)
     yield from links.check(record)
     if {op["table"] for op in record.ok("final")} != FINAL_TABLES:
         yield "no-progress", "the final state could not be read, so most checks did not run"
         return
-    for checker in (check_chains, check_ledger, check_names, check_tide):
+    for checker in (check_chains, check_ledger, check_listeners, check_names, check_tide):
         yield from checker.check(record)
 
 
@@ -76,6 +81,8 @@ def print_reach(record: Record) -> None:
         print(f"archive: {moves} changes of owner seen; the nodes counted at least {dict(counted)}")
     if changes := Counter(op["change"] for op in record.ok("remodel") if op.commit_sent):
         print("changes of definition:", dict(changes))
+    if hearings := record.of("hear"):
+        print(f"notifications heard: {sum(len(op['heard']) for op in hearings)}")
     if retired := record.of("retired"):
         print("removed nodes:", [op.node for op in retired])
     if revokes := record.ok("revoke"):

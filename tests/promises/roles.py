@@ -13,6 +13,16 @@ GRANT, REVOKE = "GRANT SELECT, UPDATE ON vault TO guest", "REVOKE ALL ON vault F
 SCHEMA = ["CREATE TABLE vault (id text PRIMARY KEY)", "CREATE USER guest PASSWORD '0'"]
 
 
+def hand_over(admin: Client) -> dict[str, str]:
+    """Gives all tables and sequences to an ordinary role, and returns its login."""
+    admin.sql("CREATE USER app PASSWORD 'app'; GRANT ALL ON SCHEMA public TO app")
+    for (table,) in admin.sql("SELECT tablename FROM pg_tables WHERE schemaname = 'public'"):
+        admin.sql(f"ALTER TABLE {table} OWNER TO app")
+    for (sequence,) in admin.sql("SELECT sequencename FROM pg_sequences WHERE sequenceowner <> 'app'"):
+        admin.sql(f"ALTER SEQUENCE {sequence} OWNER TO app")
+    return {"user": "app", "password": "app"}
+
+
 def permit(client: Client, generation: int, allowed: bool, *statements: str) -> bool:
     with client.op("permit", generation=generation, allowed=allowed) as op:
         for statement in ["BEGIN", *statements]:

@@ -13,13 +13,15 @@ from pathlib import Path
 from cluster import Cluster, Lab
 from drive import drive
 from faults import link
-from mixes import MIXES
+from mixes import MIXES, Mix
+from power import Powered
 from record import Record
 from report import report
 from rollouts import Rollouts
 from zones import ZoneFaults
 
 LABS = Path("/var/lib/leasegrid-lab")
+TINY = ["--split-kib", "1", "--segment-kib", "8", "--load-tasks", "24"]
 
 
 def arguments() -> argparse.Namespace:
@@ -31,6 +33,9 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--port", type=int, default=14600, help="the first node's SQL port; the others follow")
     parser.add_argument("--lab", action="store_true", help="use capped links and partitions too; needs root")
     parser.add_argument("--mbit", type=int, default=50, help="the lab's link rate; few cores fill only slower links")
+    parser.add_argument("--power", action="store_true", help="make every kill a power cut; needs root")
+    parser.add_argument("--role", action="store_true", help="log in as an ordinary role, while a right comes and goes")
+    parser.add_argument("--tiny", action="store_true", help="use tiny tablets and segments, to have many")
     parser.add_argument("--out", type=Path, help="a new directory for the record, logs and data")
     parser.add_argument("--inside-lab", action="store_true", help=argparse.SUPPRESS)
     args = parser.parse_args()
@@ -38,13 +43,19 @@ def arguments() -> argparse.Namespace:
         parser.error(f"--mix {args.mix} needs --lab")
     if MIXES[args.mix].loopback_only and args.lab:
         parser.error(f"--mix {args.mix} runs only on loopback")
+    if args.power and (args.lab or MIXES[args.mix].small_disk):
+        parser.error("--power needs disks of its own, which the lab and --mix full lack")
     return args
+
+
+def chosen_mix(args: argparse.Namespace) -> Mix:
+    return MIXES[args.mix].as_ordinary_role() if args.role else MIXES[args.mix]
 
 
 def run_and_check(cluster: Cluster, out: Path, args: argparse.Namespace) -> bool:
     faults = (ZoneFaults if cluster.zones else Rollouts)(cluster, out, args.seed, args.mbit)
     try:
-        drive(cluster, faults, MIXES[args.mix], args.seconds, args.seed)
+        drive(cluster, faults, chosen_mix(args), args.seconds, args.seed)
     finally:
         cluster.record.save(out / "record.jsonl")
     return report(Record.load(out / "record.jsonl"))
@@ -65,8 +76,10 @@ def small_disk(directory: Path) -> Iterator[None]:
 
 def main() -> bool:
     args = arguments()
-    mix = MIXES[args.mix]
-    shape = (mix.node_flags, mix.nodes, mix.zones)
+    mix = chosen_mix(args)
+    if mix.shrunk:
+        os.environ["LEASEGRID_TEST_SHRINK"] = "1"
+    shape = (mix.node_flags + TINY * args.tiny, mix.nodes, mix.zones)
     lab = Lab(args.program, LABS / os.environ.setdefault("LEASEGRID_LAB", "promises"), 0, Record(), *shape)
     if args.inside_lab:
         return run_and_check(lab, args.out, args)
@@ -88,13 +101,15 @@ def main() -> bool:
         finally:
             lab.command("down")
     else:
-        cluster = Cluster(args.program, out / "cluster", args.port, Record(), *shape)
+        cluster = (Powered if args.power else Cluster)(args.program, out / "cluster", args.port, Record(), *shape)
         with small_disk(cluster.directory) if mix.small_disk else contextlib.nullcontext():
             try:
                 passed = run_and_check(cluster, out, args)
             finally:
-                cluster.command("down")
+                cluster.shut_down()
     if passed:
+        for file in [*out.glob("cluster/*.image"), *filter(Path.is_symlink, out.glob("cluster/node-*"))]:
+            file.unlink()
         for directory in [*out.glob("later-*"), *out.glob("cluster/node-*/"), *out.glob("cluster/before-restore-*")]:
             shutil.rmtree(directory)
     return passed

@@ -6,6 +6,7 @@ from typing import Any
 
 import pytest
 from berths import FAR, WIDTH
+from cells import FIXED
 from chains import place
 from check_cargo import EXPECTED
 from feeder import key_at
@@ -73,6 +74,18 @@ def order(start: float, outcome: str, mark: str, codes: list[int], shape: str = 
 
 def pier(version: int, manifest: int | None = None, berths: int = WIDTH) -> list[list[int]]:
     return [[berth, version, version if manifest is None else manifest] for berth in range(berths)]
+
+
+def cells(start: float, outcome: str, *steps: dict[str, Any]) -> Op:
+    return op("cells", start, outcome, seat="a", steps=list(steps), expected=["23505"])
+
+
+def look(*changed: tuple[int, int]) -> dict[str, Any]:
+    return {"do": "look", "rows": list((dict.fromkeys(FIXED, 0) | dict(changed)).items())}
+
+
+def both(series: str) -> list[list[Any]]:
+    return [["first", series, 1], ["second", series, 1]]
 
 
 ORDERS = [[1, "a", 10, 10, "t,"], [2, "a", 11, 11, "t,"], [4, "c", 13, 13, "u,"]]
@@ -198,6 +211,20 @@ def honest() -> Ops:
         "mingle": op("fault", 64, ended=[], finalized_early=False),
         "handover": Op("handover", 64, 65, "ok", node=2),
         "recovery": op("recovery", 50),
+        "bump": cells(1, "ok", {"do": "bump", "low": 0, "high": 11, "count": 2}),
+        "insert": cells(2, "ok", {"do": "insert", "rows": [[1, 7], [11, 9]], "count": 2}),
+        "undone": cells(3, "ok", {"do": "delete", "low": 0, "high": 99, "count": 2, "undone": True}),
+        "refused": cells(4, "23505", {"do": "recode", "low": 0, "high": 99}),
+        "unsure move": cells(5, "40003", {"do": "move", "low": 0, "high": 99}),
+        "review": cells(6, "ok", look((0, 1), (10, 1), (11, 7), (21, 9))),
+        "reconcile": op("reconcile", 1, rows=[]),
+        "witness": op("witness", 1, "55L01", shown=[5, 5]),
+        "listen": op("listen", 0, session="l"),
+        "hear": op("hear", 2, session="l", read={"s": 1}, heard=both("s"), unreadable=[]),
+        "cut off": op("hear", 3, "08006", session="l", heard=both("t")[:1], unreadable=[], expected=["08006"]),
+        "late listen": op("listen", 2, session="m"),
+        "late hear": op("hear", 3, session="m", read={"s": 1, "t": 1}, heard=[], unreadable=[]),
+        "replica": op("replica", 3, rows=audit(3, "s")["rows"]),
     }
 
 
@@ -394,6 +421,27 @@ DOCTORED: list[tuple[str, Callable[[Ops], object]]] = [
         "undocumented-error",
         lambda ops: ops.update(kill=op("fault", 70, ended=[1]), echo=Op("echo", 72, 73, "broken", 1, connected=71)),
     ),
+    ("wrong-answer", change("bump", steps=[{"do": "bump", "low": 0, "high": 11, "count": 3}])),
+    ("wrong-answer", change("bump", outcome="40001")),
+    ("wrong-answer", change("refused", outcome="ok")),
+    ("wrong-answer", change("unsure move", outcome="40001")),
+    ("wrong-answer", lambda ops: ops["undone"]["steps"][0].pop("undone")),
+    ("wrong-answer", change("review", steps=[look((0, 1), (11, 7), (21, 9))])),
+    ("wrong-answer", change("review", steps=[look((0, 1), (10, 1), (1, 7), (21, 9))])),
+    ("wrong-answer", lambda ops: ops["review"]["steps"][0]["rows"].append((0, 1))),
+    ("wrong-answer", add(cells(7, "40001", look((0, 1), (10, 1), (1, 7), (11, 9))))),
+    ("wrong-answer", add(cells(7, "ok", {"do": "insert", "rows": [[11, 3]], "count": 1}))),
+    ("trigger-disagrees", change("reconcile", rows=[["chains", 1]])),
+    ("shown-past-its-lock", change("witness", shown=[5, 6])),
+    ("notified-of-unsaved", change("hear", heard=both("s") + both("u"))),
+    ("notifications-out-of-order", change("hear", heard=both("s") * 2)),
+    ("notifications-out-of-order", change("hear", heard=both("s")[::-1])),
+    ("notifications-out-of-order", change("hear", heard=both("s")[:1])),
+    ("notification-missed", change("hear", heard=[])),
+    ("notification-missed", change("late listen", start=0, end=0.5)),
+    ("stale-read", change("hear", unreadable=[["s", 1]])),
+    ("stale-read", change("replica", rows=audit(3)["rows"])),
+    ("not-a-snapshot", lambda ops: ops["replica"]["rows"].pop()),
     ("slow-renewals", flood(0.21)),
     ("links-not-saturated", flood(0.01, share=0.5)),
 ]
