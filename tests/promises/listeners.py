@@ -7,6 +7,7 @@ import time
 from collections.abc import Iterator
 
 from client import Client
+from record import Op
 from triggers import trigger
 
 CHANNELS = ["first", "second"]
@@ -16,11 +17,11 @@ SCHEMA = trigger(
     "AFTER INSERT ON entries INITIALLY DEFERRED FOR EACH ROW",
     kind="CONSTRAINT",
 )
-CUT_OFF = ["08006", "broken"]  # a listener that may have missed something
+CUT_OFF = "08006"  # a listener that may have missed something
 
 
-def hear(client: Client, session: str) -> None:
-    with client.op("hear", session=session, heard=[], unreadable=[], expected=CUT_OFF) as op:
+def hear(client: Client, session: str) -> Op:
+    with client.op("hear", session=session, heard=[], unreadable=[], expected=[CUT_OFF]) as op:
         assert client.connection
         echo, echoed = client.new_id(), False
         client.sql("BEGIN")
@@ -36,15 +37,25 @@ def hear(client: Client, session: str) -> None:
             for _, *entry in op["heard"][-1:]:
                 if not client.sql("SELECT 1 FROM entries WHERE series = %s AND number = %s", *entry):
                     op["unreadable"].append(entry)
+    return op
+
+
+def listen(client: Client) -> Iterator[None]:
+    """For as long as one connection lasts. libpq takes an error that comes between statements for a notice."""
+    notices: list[str | None] = []
+    client.connect().add_notice_handler(lambda notice: notices.append(notice.sqlstate))
+    with client.op("listen", session=client.new_id(), expected=[CUT_OFF]) as start:
+        client.sql("; ".join(f'LISTEN "{channel}"' for channel in [*CHANNELS, start["session"]]))
+    while start.ok and client.connection:
+        op = hear(client, start["session"])
+        if op.outcome == "broken" and CUT_OFF in notices:
+            op.outcome = CUT_OFF
+        time.sleep(client.random.choice([0, 0.1, 1]))
+        yield
 
 
 def listener(client: Client) -> Iterator[None]:
     while True:
-        with client.op("listen", session=client.new_id(), expected=CUT_OFF) as op:
-            client.sql("; ".join(f'LISTEN "{channel}"' for channel in [*CHANNELS, op["session"]]))
-        while op.ok and client.connection:
-            hear(client, op["session"])
-            time.sleep(client.random.choice([0, 0.1, 1]))
-            yield
+        yield from listen(client)
         client.close()
         yield

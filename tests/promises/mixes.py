@@ -112,7 +112,7 @@ WIRED: dict[Workload, int] = {
     **{ledger.teller: 6, chains.holder: 3, chains.sprinter: 2, triggers.reconciler: 1, triggers.witness: 4},
     **{listeners.listener: 3, subscription.subscriber: 1},
 }
-SUPERUSERS = {roles.warden, subscription.subscriber, tide.surveyor, archive.meter}
+SUPERUSERS = {roles.warden, mirrors.timekeeper, subscription.subscriber, tide.surveyor, archive.meter}
 EXPRESS_STEPS = ["", *(f"-c leasegrid.express_steps={steps}" for steps in (1, 2, 3)), ""]
 ORDERS_WORK = [*WORK, "order", "draw", "take", "build", "compare", "shift", "watch", "spot", "enrol"]
 MIXES = {

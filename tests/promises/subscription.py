@@ -29,7 +29,8 @@ def postgres() -> Iterator[psycopg.Connection[Any]]:
             shutil.chown(directory, user)
 
         def run(*command: str) -> None:
-            subprocess.run([*command, "-D", "data"], cwd=directory, user=user, check=True, stdout=subprocess.DEVNULL)
+            own = os.environ | {"PGDATA": "data", "HOME": directory}  # libpq looks for certificates in the home
+            subprocess.run(command, cwd=directory, env=own, user=user, check=True, stdout=subprocess.DEVNULL)
 
         run("initdb", "-U", "postgres", "-A", "trust", "--no-sync")
         run("pg_ctl", "start", "-l", "log", "-o", f"-k {directory} {SETTINGS}")
