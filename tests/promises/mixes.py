@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 from typing import Literal
 
 import archive
+import badges
 import berths
 import cargo
 import cells
@@ -206,6 +207,13 @@ MIXES = {
     "migrate": Mix(
         FEW | {remodel.migrator: 1, chains.holder: 6, chains.sprinter: 5, chains.keeper: 4, cargo.dawdler: 3},
         [*WORK, "migrate", "compare"],
+        options=EXPRESS_STEPS,
+    ),
+    "badges": Mix(
+        FEW | {badges.stamper: 10, badges.gatekeeper: 6, badges.reissuer: 1},
+        [*WORK, "stamp", "glance", "reissue"],
+        schema=badges.SCHEMA,
+        endings=[badges.read_all],
         options=EXPRESS_STEPS,
     ),
     "upgrade": Mix(

@@ -5,6 +5,7 @@ import math
 from collections import Counter, defaultdict
 
 import check_archive
+import check_badges
 import check_berths
 import check_cargo
 import check_cells
@@ -43,6 +44,7 @@ def violations(record: Record) -> Violations:
     yield from check_twins.check(record)
     yield from check_kin.check(record)
     yield from check_yard.check(record)
+    yield from check_badges.check(record)
     yield from check_cells.check(record)
     yield from check_triggers.check(record)
     yield from check_mirrors.check(record)
