@@ -9,7 +9,7 @@ from generated import statements as say
 from generated.model import EXCLUSIVE, READ_COMMITTED, REPEATABLE_READ, SHARED
 from generated.player import Stage
 from generated.search import FORK, Search, seeds
-from generated.stories import AdvisoryAuthor, Author, LossAuthor, Rehearsal, Step, Story, simpler
+from generated.stories import AdvisoryAuthor, Author, IndexAuthor, LossAuthor, Rehearsal, Step, Story, simpler
 
 
 def play(cluster, seeds, flushes, author=Author):
@@ -26,6 +26,10 @@ def test_stories(own_cluster):
     play(own_cluster, seeds(500), flushes=False)
     play(own_cluster, seeds(60), flushes=False, author=AdvisoryAuthor)
     play(own_cluster, seeds(60), flushes=False, author=LossAuthor)
+
+
+def test_stories_through_indexes(own_cluster):
+    play(own_cluster, seeds(100), flushes=False, author=IndexAuthor)
 
 
 def test_most_stories_of_losses_demand_the_error():

@@ -156,6 +156,7 @@ ops! {
     0x4f6 LockUnchanged => Locked,
     0x41d FreshRead => Page,
     0x4f7 NarrowRead => Page,
+    0x4c5 Peek => Page,
     0x41c Changed => ChangedKeys,
     0x435 AwaitTurn => (),
     0x4e0 Drain => bool,
@@ -289,6 +290,14 @@ pub struct NarrowRead {
 }
 
 impl NarrowRead {
+    pub const SINCE: lg_types::release::Version = 6;
+}
+
+/// A [`FreshRead`] whose answer has no authority if it has a row. That is for an entry of a unique index, which its row can prove.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Peek(pub Read);
+
+impl Peek {
     pub const SINCE: lg_types::release::Version = 6;
 }
 

@@ -14,7 +14,7 @@ use crate::deadline::Deadline;
 use crate::footprint::normalize;
 use crate::holder::Holder;
 use crate::route::{Leg, Route};
-use crate::{Isolation, Locking, Reading, Scan, Session, Table};
+use crate::{Isolation, Locking, Reading, Session, Table};
 
 /// A busy row may be written just after any guess at a snapshot.
 const GUESSES: usize = 2;
@@ -45,10 +45,8 @@ impl Session {
         let _place = self.admit(*first, keys.first()).await?;
         for _ in 0..GUESSES {
             let reading = Reading { snapshot: Some(self.gateway.guess_snapshot()), ..Reading::default() };
-            let read = |(table, keys): &(Table, Vec<Key>)| {
-                let start = |spans| self.start_scan(*table, spans, reading.clone());
-                first_pages(self.by_tablet(*table, keys.clone()).into_iter().map(start).collect())
-            };
+            let read =
+                |(table, keys): &(Table, Vec<Key>)| self.read_ahead(*table, keys.clone(), reading.clone());
             match try_join_all(all.iter().map(read)).await {
                 Err(error) if error.state == SqlState::SNAPSHOT_TOO_OLD => {}
                 Err(error) if error.state == SqlState::SYSTEM_ERROR => return Err(error),
@@ -127,11 +125,4 @@ impl Session {
         }
         Ok(kept)
     }
-}
-
-/// `None` unless those are all that the scans have.
-async fn first_pages(scans: Result<Vec<Scan>>) -> Result<Option<Vec<(Key, Row)>>> {
-    let mut scans = scans?;
-    let pages = try_join_all(scans.iter_mut().map(|scan| scan.next(usize::MAX))).await?;
-    Ok(scans.iter().all(Scan::is_finished).then(|| pages.into_iter().flatten().flatten().collect()))
 }

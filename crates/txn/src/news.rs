@@ -40,7 +40,7 @@ pub(crate) fn note_answer<O: Op>(answer: &O::Output, clock: Timestamp) {
     }
 }
 
-fn page_of(answer: &dyn Any) -> Option<&Page> {
+pub(crate) fn page_of(answer: &dyn Any) -> Option<&Page> {
     let first_free = || answer.downcast_ref::<(Vec<bool>, Locked)>().map(|(_, grant)| grant);
     answer.downcast_ref().or_else(|| answer.downcast_ref().or_else(first_free).map(|grant| &grant.page))
 }

@@ -5,7 +5,7 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use lg_tablet::protocol::{Lock, Locked, NarrowRead, Page, Read, Wait, Window};
+use lg_tablet::protocol::{Lock, Locked, NarrowRead, Page, Peek, Read, Wait, Window};
 use lg_types::cluster::TabletInfo;
 use lg_types::{Key, Mode, Result, Span, seldom};
 use lg_value::{Row, Unread};
@@ -13,7 +13,7 @@ use lg_value::{Row, Unread};
 use crate::deadline::Deadline;
 use crate::footprint::clip;
 use crate::route::Route;
-use crate::{Isolation, Lease, Locking, Reading, Session, Table};
+use crate::{Isolation, Lease, Locking, Reading, Session, Snapshot, Table};
 
 const ALL_ROWS: Window = Window { max_rows: u32::MAX, reverse: false };
 
@@ -62,6 +62,28 @@ impl Session {
             }
         }
         seldom(|| self.scan_key(table, key)).await
+    }
+
+    /// Reads an entry of a unique index, at a `guess` or the latest. Its absence is sure. But one that it gives may be out of
+    /// date, which spares its owner a confirmation. `None` if an ordinary read must tell.
+    pub async fn peek(
+        &mut self,
+        index: Table,
+        key: &Key,
+        guess: Option<&Snapshot>,
+    ) -> Result<Option<Option<Row>>> {
+        if !self.is_ordinary()
+            || self.txn.tables.contains_key(&index.id)
+            || guess.is_some_and(|snapshot| !snapshot.is_guess())
+            || self.gateway.host.active_version() < Peek::SINCE
+        {
+            return Ok(None);
+        }
+        let (_place, at) = (self.admit(index, Some(key)).await?, guess.map(Snapshot::at));
+        let peek = |tablet: &Arc<TabletInfo>| Peek(Read { at, ..self.read_request(index, key, tablet) });
+        let (_, page) = self.gateway.ask(Route::reading(index), key, peek).await?;
+        let has_missed = at.is_some_and(|at| page.newest > at);
+        Ok(only_row(page).filter(|_| !has_missed))
     }
 
     async fn scan_key(&mut self, table: Table, key: &Key) -> Result<Option<Row>> {

@@ -1,11 +1,13 @@
 //! Reads at the transaction's isolation level, with its own writes laid over the saved rows.
 
+mod together;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use futures::future::try_join_all;
+use futures::future::{join, try_join_all};
 use futures::stream::FuturesOrdered;
 use lg_rows::Limit;
 pub(crate) use lg_tablet::protocol::concurrent_update;
@@ -13,6 +15,7 @@ use lg_tablet::protocol::{FreshRead, Glance, Hold, NarrowRead, PAGE_BYTES, Page,
 use lg_types::{Error, Key, KeyRange, Mode, Result, Span, SqlState, TableId, Timestamp, error};
 use lg_value::{Row, Unread};
 
+use self::together::fill_all;
 use crate::footprint::{clip, normalize};
 use crate::load::Staged;
 use crate::route::{Leg, Route, Spanned, reaching};
@@ -156,8 +159,7 @@ impl Session {
     /// page reaches, and writers beyond it are left alone.
     async fn lease_pages(&mut self, table: Table, scans: &mut [Scan], max_rows: usize) -> Result<()> {
         loop {
-            let mut open: Vec<_> =
-                scans.iter_mut().filter(|scan| scan.ready.is_empty() && !scan.is_finished()).collect();
+            let mut open: Vec<_> = scans.iter_mut().filter(|scan| scan.lacks_rows()).collect();
             if open.is_empty() {
                 return Ok(());
             }
@@ -179,18 +181,45 @@ impl Session {
         scans: &mut [Scan],
         max_rows: usize,
     ) -> Result<Vec<Vec<(Key, Row)>>> {
+        self.next_pages_beside(table, scans, max_rows, async {}).await
+    }
+
+    /// As [`Session::next_pages`]. Other reads go `beside` them, in the same round and with the same admission.
+    pub async fn next_pages_beside(
+        &mut self,
+        table: Table,
+        scans: &mut [Scan],
+        max_rows: usize,
+        beside: impl Future<Output = ()>,
+    ) -> Result<Vec<Vec<(Key, Row)>>> {
         if scans.iter().any(|scan| scan.is_unleased) {
             Box::pin(self.lease_pages(table, scans, max_rows)).await?;
         }
         let first = scans.iter().find_map(|scan| scan.spans.first()).map(Span::start);
         let place = self.admit(table, first).await?;
-        let pages = match scans {
-            [only] => vec![only.next(max_rows).await?],
-            _ => try_join_all(scans.iter_mut().map(|scan| scan.next(max_rows))).await?,
-        };
+        join(fill_all(scans, max_rows), beside).await.0?;
         drop(place);
         scans.iter().for_each(|scan| self.read_under(table, &scan.under));
-        Ok(pages.into_iter().map(Option::unwrap_or_default).collect())
+        Ok(scans.iter_mut().map(|scan| std::mem::take(&mut scan.ready)).collect())
+    }
+
+    /// Reads the rows of `keys` in one round, without admission, for a session that [is ordinary](Session::is_ordinary).
+    /// They come in key order, or as `None` if they are too large.
+    pub fn read_ahead(
+        &self,
+        table: Table,
+        keys: Vec<Key>,
+        reading: Reading,
+    ) -> impl Future<Output = Result<Option<Vec<(Key, Row)>>>> + use<> {
+        let start = |spans| self.start_read(table, spans, reading.clone());
+        let scans: Result<Vec<_>> = self.by_tablet(table, keys).into_iter().map(start).collect();
+        async {
+            let mut scans = scans?;
+            fill_all(&mut scans, usize::MAX).await?;
+            let mut rows = Vec::with_capacity(scans.iter().map(|scan| scan.ready.len()).sum());
+            scans.iter_mut().for_each(|scan| rows.append(&mut scan.ready));
+            Ok(scans.iter().all(Scan::is_finished).then_some(rows))
+        }
     }
 
     /// The rows of `keys`, in key order. It asks all their tablets at once, and is otherwise as [`Session::scans`].
@@ -475,8 +504,17 @@ impl Session {
 impl Scan {
     /// The next rows, about `max_rows` at most and never none; or `None` at the end.
     pub async fn next(&mut self, max_rows: usize) -> Result<Option<Vec<(Key, Row)>>> {
+        self.fill(max_rows).await?;
+        Ok(Some(std::mem::take(&mut self.ready)).filter(|rows| !rows.is_empty()))
+    }
+
+    fn lacks_rows(&self) -> bool {
+        self.ready.is_empty() && !self.is_finished()
+    }
+
+    async fn fill(&mut self, max_rows: usize) -> Result<()> {
         let mut empty_pages = 0_usize;
-        while self.ready.is_empty() && !self.is_finished() {
+        while self.lacks_rows() {
             let page = match empty_pages.saturating_sub(EMPTY_IN_TURN).min(MOST_AHEAD) {
                 ahead if ahead == 0 || max_rows.min(self.rows_left) > SHORT_SCAN => {
                     self.fetch(max_rows).await?
@@ -486,7 +524,7 @@ impl Scan {
             self.accept(page, max_rows);
             empty_pages += 1;
         }
-        Ok(Some(std::mem::take(&mut self.ready)).filter(|rows| !rows.is_empty()))
+        Ok(())
     }
 
     /// As [`Scan::fetch`], but it asks so many tablets `ahead` too, and passes over those that are empty. A queue that has been
@@ -633,42 +671,65 @@ impl Scan {
     }
 
     async fn fetch_within(&self, rest: Option<&KeyRange>, max_rows: usize) -> Result<Page> {
-        let (Some(within), reverse) = (rest, self.route.reverse) else { return Ok(Page::default()) };
-        let mut wanted = max_rows.min(self.rows_left).max(1);
-        let asked = wanted.saturating_add(self.spare_rows.min(self.own_writes.len()));
+        let Some(within) = rest else { return Ok(Page::default()) };
+        let (gateway, window) = (&self.gateway, self.window(max_rows));
+        let read = |leg: &Leg<Span>| self.read(leg, max_rows);
+        let answer = match self.guess() {
+            None if self.glances => {
+                let glance = |leg: &Leg<Span>| Glance { spans: leg.spans(), window };
+                Box::pin(gateway.step(self.route, &self.spans, within, glance)).await?
+            }
+            _ if gateway.host.active_version() >= NarrowRead::SINCE => {
+                gateway.step(self.route, &self.spans, within, |leg| self.narrow_read(leg, max_rows)).await?
+            }
+            None => Box::pin(gateway.step(self.route, &self.spans, within, read)).await?,
+            Some(_) => {
+                Box::pin(gateway.step(self.route, &self.spans, within, |leg| FreshRead(read(leg)))).await?
+            }
+        };
+        let Some((leg, page)) = answer else { return Ok(Page::default()) };
+        let mut page = self.of_leg(leg, page, within)?;
+        let limit = Limit { rows: window.max_rows as usize, bytes: PAGE_BYTES, reverse: window.reverse };
+        for staged in &self.own_loads {
+            Box::pin(staged.lay_over(&mut page, &self.spans, within, limit)).await?;
+        }
+        self.with_own_writes(page, within, max_rows)
+    }
+
+    fn guess(&self) -> Option<&Snapshot> {
+        self.snapshot.as_ref().filter(|snapshot| snapshot.is_guess())
+    }
+
+    fn wanted(&self, max_rows: usize) -> usize {
+        max_rows.min(self.rows_left).max(1)
+    }
+
+    fn window(&self, max_rows: usize) -> Window {
+        let asked = self.wanted(max_rows).saturating_add(self.spare_rows.min(self.own_writes.len()));
         let least = if self.own_loads.iter().any(|own| own.loaded.replaces) { PAGE_UNDER_LOAD } else { 1 };
-        let window = Window { max_rows: asked.clamp(least, u32::MAX as usize) as u32, reverse };
-        let read = |leg: &Leg<Span>| Read {
+        Window { max_rows: asked.clamp(least, u32::MAX as usize) as u32, reverse: self.route.reverse }
+    }
+
+    fn read(&self, leg: &Leg<Span>, max_rows: usize) -> Read {
+        Read {
             spans: leg.spans(),
             at: self.snapshot.as_ref().map(Snapshot::at),
-            window,
+            window: self.window(max_rows),
             under: reaching(&self.under, &leg.covers)
                 .iter()
                 .filter_map(|hold| clip(hold, &leg.covers))
                 .collect(),
-        };
-        let guess = self.snapshot.as_ref().filter(|snapshot| snapshot.is_guess());
-        let answer = match guess {
-            None if self.glances => {
-                let glance = |leg: &Leg<Span>| Glance { spans: leg.spans(), window };
-                Box::pin(self.gateway.step(self.route, &self.spans, within, glance)).await?
-            }
-            _ if self.gateway.narrows(self.unread) => {
-                let narrow = |leg: &Leg<Span>| NarrowRead {
-                    read: read(leg),
-                    is_fresh: guess.is_some(),
-                    unread: self.unread,
-                };
-                self.gateway.step(self.route, &self.spans, within, narrow).await?
-            }
-            None => self.gateway.step(self.route, &self.spans, within, read).await?,
-            Some(_) => {
-                Box::pin(self.gateway.step(self.route, &self.spans, within, |leg| FreshRead(read(leg))))
-                    .await?
-            }
-        };
-        let Some((mut leg, mut page)) = answer else { return Ok(Page::default()) };
-        if guess.is_some_and(|guess| page.newest > guess.at()) {
+        }
+    }
+
+    fn narrow_read(&self, leg: &Leg<Span>, max_rows: usize) -> NarrowRead {
+        NarrowRead { read: self.read(leg, max_rows), is_fresh: self.guess().is_some(), unread: self.unread }
+    }
+
+    /// Makes an owner's answer to `leg` a page of all that is `within`.
+    fn of_leg(&self, mut leg: Leg<Span>, mut page: Page, within: &KeyRange) -> Result<Page> {
+        let reverse = self.route.reverse;
+        if self.guess().is_some_and(|guess| page.newest > guess.at()) {
             return Err(error!(SNAPSHOT_TOO_OLD, "a row is newer than the snapshot that was guessed"));
         }
         match page.rest.take().and_then(|rest| rest.intersect(&leg.covers)) {
@@ -677,10 +738,11 @@ impl Scan {
             None => {}
         }
         page.rest = leg.rest(within, reverse).filter(|rest| !reaching(&self.spans, rest).is_empty());
-        let limit = Limit { rows: window.max_rows as usize, bytes: PAGE_BYTES, reverse };
-        for staged in &self.own_loads {
-            Box::pin(staged.lay_over(&mut page, &self.spans, within, limit)).await?;
-        }
+        Ok(page)
+    }
+
+    fn with_own_writes(&self, mut page: Page, within: &KeyRange, max_rows: usize) -> Result<Page> {
+        let (mut wanted, reverse) = (self.wanted(max_rows), self.route.reverse);
         if !self.own_writes.is_empty() {
             wanted = wanted.min(page.rows.len() + OWN_ROWS_A_PAGE);
             self.lay_writes_over(&mut page, within, wanted + 1)?;

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use futures::future::{Either, select, try_join_all};
 use lg_mux::{Lane, MAX_MESSAGE_BYTES, NetError};
-use lg_tablet::protocol::{Op, Refusal, Request, Response, owner_is_full};
+use lg_tablet::protocol::{Op, Peek, Refusal, Request, Response, owner_is_full};
 use lg_types::cluster::TabletInfo;
 use lg_types::warrant::{self, WARRANTED};
 use lg_types::{
@@ -356,7 +356,15 @@ impl Gateway {
             Err(cause) => return retry.after_loss(cause, is_only_copy).map(|()| None),
         };
         self.host.clock.observe(clock);
-        if retry.is_warranted && matches!(result, Ok(_) | Err(Refusal::Failed(_))) {
+        // An owner that has been deposed may have missed a change of rights.
+        let is_unconfirmed = |answer| {
+            O::METHOD == Peek::METHOD && news::page_of(answer).is_some_and(|page| !page.rows.is_empty())
+        };
+        let is_served = match &result {
+            Ok(answer) => !is_unconfirmed(answer),
+            Err(refusal) => matches!(refusal, Refusal::Failed(_)),
+        };
+        if retry.is_warranted && is_served {
             warrant::discard();
         }
         match result {

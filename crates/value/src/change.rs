@@ -40,7 +40,16 @@ pub struct ChangePlan {
 pub enum Action {
     Insert(Conflict),
     Update(Update),
-    Delete { filter: Option<Expr> },
+    Delete {
+        filter: Option<Expr>,
+    },
+    /// An update whose key is only a guess, so it waits for no row that it [misses](Change::misses). Since
+    /// [`Action::GUESS_SINCE`]. The columns of any proposed row follow those of the existing one.
+    Guess(Update),
+}
+
+impl Action {
+    pub const GUESS_SINCE: lg_types::release::Version = 6;
 }
 
 /// What an insert does if the key has a row.
@@ -148,6 +157,16 @@ impl Change {
         }
     }
 
+    /// Whether its key was guessed, and that row does not pass the filter. It may be any row, so no error counts.
+    pub fn misses(&self, layout: &Layout, current: Option<&Row>) -> bool {
+        let Change { plan, params, context, proposed } = self;
+        let (Action::Guess(update), allowance) = (&plan.action, Some(&Allowance::default())) else {
+            return false;
+        };
+        let over = |row| Encoded { layout, row, excluded: proposed.as_ref(), params, context, allowance };
+        !current.is_some_and(|row| over(row).passes(&update.filter).unwrap_or(false))
+    }
+
     fn outcome(
         &self,
         layout: &Layout,
@@ -205,7 +224,7 @@ impl ChangePlan {
     /// What the statement does to a row that exists.
     pub fn run_on(&self, old: &Encoded) -> Result<Outcome> {
         match &self.action {
-            Action::Update(update) | Action::Insert(Conflict::Update(update))
+            Action::Update(update) | Action::Guess(update) | Action::Insert(Conflict::Update(update))
                 if old.passes(&update.filter)? =>
             {
                 let row = old.updated(&update.set)?;

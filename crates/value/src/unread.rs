@@ -9,7 +9,7 @@ use crate::{Row, RowWriter, Value};
 const LONG_ROW: usize = 1024;
 
 /// A bit for each of a table's first 128 columns.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Unread(u128);
 
 fn bit(column: usize) -> u128 {
@@ -25,7 +25,7 @@ impl Unread {
 
     /// Puts NULL in their places, if the row is long.
     pub fn leave_out(self, row: &mut Row) -> Result<()> {
-        if row.0.len() >= shrunk(LONG_ROW, 0) {
+        if self != Unread::NONE && row.0.len() >= shrunk(LONG_ROW, 0) {
             let mut writer = RowWriter::default();
             for (column, field) in row.fields()?.enumerate() {
                 match (field?, self.0 & bit(column)) {

@@ -30,16 +30,19 @@ class Path:
     fetches: int = 0
     # After each of so many batches of rows, a query goes on with other workers.
     lost_workers: int = 0
+    # The express lane hands it over after so many steps.
+    express_steps: int | None = None
 
     def settings(self):
-        return [
-            own for own in (self.plan, self.lost_workers and f"leasegrid.lost_workers = {self.lost_workers}") if own
-        ]
+        losses = self.lost_workers and f"leasegrid.lost_workers = {self.lost_workers}"
+        lane = self.express_steps is not None and f"leasegrid.express_steps = {self.express_steps}"
+        return [own for own in (self.plan, losses, lane) if own]
 
 
 def paths_of(statement):
     """Each way to plan it, on each cluster. Its text decides how it is sent, so a shrunk scenario does the same."""
     dice, losses = random.Random(statement.sql), random.Random(f"losses {statement.sql}")
+    lanes = random.Random(f"express {statement.sql}")
     for cluster in "usual", "shrunk":
         plans = [PLANS[0], PLANS[1], dice.choice([PLANS[2]] * 3 + [PLANS[3]])]
         # A write is saved by the last path only. Those at the owner need it to be the first plan's.
@@ -50,7 +53,8 @@ def paths_of(statement):
             level = "" if commits and dice.random() < (0.7 if statement.writes else 0.4) else dice.choice(LEVELS)
             fetches = dice.choice([0, 0, 2, 50]) if level and not statement.writes else 0
             lost_workers = losses.choice([0, 0, 1, 2]) if "workers" in plan else 0
-            yield Path(cluster, plan, level, commits, dice.random() < 0.4, fetches, lost_workers)
+            express_steps = None if plan else lanes.choice([None] * 4 + [0, 1, 2, 3])
+            yield Path(cluster, plan, level, commits, dice.random() < 0.4, fetches, lost_workers, express_steps)
 
 
 class Failed(Exception):
@@ -271,7 +275,8 @@ def simpler(case):
             yield having(statements=(*fewer, last))
     for at in range(len(earlier)):
         yield having(statements=(*earlier[:at], *earlier[at + 1 :], last))
-    for plain in {"cluster": "usual"}, {"plan": ""}, {"has_parameters": False}, {"fetches": 0}, {"lost_workers": 0}:
+    plains = {"cluster": "usual"}, {"plan": ""}, {"has_parameters": False}, {"fetches": 0}, {"lost_workers": 0}
+    for plain in *plains, {"express_steps": None}:
         if replace(path, **plain) != path:
             yield Case(scenario, replace(path, **plain))
     for fewer in [()] * bool(scenario.indexes) + [tuple(set(scenario.indexes) - {index}) for index in scenario.indexes]:

@@ -1,11 +1,12 @@
 """The statements of a story. Each has its SQL, and says what it does to the model and which lines it answers."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from .model import (
     EXCLUSIVE,
     NO_ID,
+    READ_COMMITTED,
     REPEATABLE_READ,
     SERIALIZABLE,
     SHARED,
@@ -275,17 +276,21 @@ def table_lockers(client, table):
 
 
 def update_even(table, amount):
+    return update_found(table, amount, "n % 2 = 0", lambda key, n: n % 2 == 0)
+
+
+def update_found(table, amount, condition, passes, *args):
     """Finds its rows at a snapshot, and tests them again once it has them."""
     whole, empty_key = keys_of(table), keys_of(table, [NO_ID])
 
-    @statement(f"UPDATE {{{table}}} SET n = n + $1 WHERE n % 2 = 0", amount, keys=whole)
+    @statement(f"UPDATE {{{table}}} SET n = n + $1 WHERE {condition}", amount, *args, keys=whole)
     def effect(client):
         lockers = table_lockers(client, table)
         require(client.txn.level != SERIALIZABLE and "SHARE" not in lockers.values())
         require(not lockers or client.txn.level != REPEATABLE_READ and not client.carried())
         note_write(client, table)
         yield from client.await_keys(empty_key, SHARED)
-        found = frozenset(key for key, n in (yield from client.read(whole)).items() if n % 2 == 0)
+        found = frozenset(key for key, n in (yield from client.read(whole)).items() if passes(key, n))
         since = client.world.time
         if not found:
             yield from client.lock(empty_key, SHARED)
@@ -293,7 +298,7 @@ def update_even(table, amount):
         # A row that was deleted meanwhile may make it start again.
         require(not any(write.deletes for write in client.world.writes_since(since, found)))
         client.show(found)
-        rows = {key: n + amount for key, n in rows.items() if n % 2 == 0}
+        rows = {key: n + amount for key, n in rows.items() if passes(key, n)}
         for key, n in rows.items():
             client.write(key, n)
         return [f"AFFECTS {len(rows)}"]
@@ -329,6 +334,38 @@ def copy_row(table, id, source):
         return [f"AFFECTS {len(rows)}"]
 
     return effect
+
+
+# Through an index. A row's code is its id.
+
+
+def without_leases(own):
+    """The model knows no index, and so not which leases a way through one meets or takes."""
+
+    def effect(client):
+        require(not client.carried() and client.txn.level == READ_COMMITTED)
+        return own.effect(client)
+
+    return replace(own, effect=effect)
+
+
+def select_by_code(where):
+    own = select(where)
+    return without_leases(replace(own, sql=own.sql.replace("WHERE id", "WHERE code")))
+
+
+def select_by_n(table):
+    own = select(Where(table))
+    return without_leases(replace(own, sql=own.sql.replace("ORDER", "WHERE n BETWEEN 0 AND 9999 AND code > 0 ORDER")))
+
+
+def update_by_code(table, id, amount):
+    return without_leases(update_found(table, amount, "code = $2", lambda key, n: key == (table, id), id))
+
+
+def upsert_by_code(table, id, amount):
+    own = insert(table, id, amount, "add")
+    return without_leases(replace(own, sql=own.sql.replace("(id)", "(code)")))
 
 
 # Cursors

@@ -435,6 +435,29 @@ class LossAuthor(Author):
         yield from ([self.end()], [say.release_attached])
 
 
+class IndexAuthor(Author):
+    """Its clients also read and write through an index, whose rows their nodes then remember."""
+
+    def __init__(self, seed):
+        super().__init__(seed)
+        self.index, self.levels = self.pick("unique", "unique", "indexed"), [READ_COMMITTED]
+        self.rehearsal = Rehearsal(replace(self.rehearsal.story, index=self.index))
+        self.habits = [self.look_up, self.look_up, self.transact, self.pick(self.hold, self.lock, self.load)]
+
+    def by_index(self):
+        key = self.key()
+        if self.index == "indexed":
+            return say.select_by_n(key.table)
+        writes = (write(key.table, *key.ids, self.amount()) for write in (say.update_by_code, say.upsert_by_code))
+        return self.pick(say.select_by_code(key), say.select_by_code(self.keys()), *writes)
+
+    def read(self):
+        return self.pick(super().read(), self.by_index())
+
+    def look_up(self):
+        yield from ([self.by_index()], [self.pick(self.by_index(), self.write())], [self.by_index()])
+
+
 def with_literals(statement):
     return re.sub(r"\$(\d)", lambda number: str(statement.args[int(number[1]) - 1]), statement.sql)
 

@@ -197,6 +197,7 @@ stories!(anomalies, row_leases, exact_locks, explicit_leases, sessions, writes, 
 stories!(rechecks, changed_under_waiters, indexes_and_snapshots, locking_reads, calls, queues_and_ranges);
 stories!(releases_in_writes, last_checks, table_locks, lease_users, sequence_steps, cursors_and_leases);
 stories!(lock_order, stale_holders, savepoints, sequences, lost_rights, short_updates, restarts);
+stories!(guessed_rows);
 stories!(
     advisory_locks,
     foreign_keys,

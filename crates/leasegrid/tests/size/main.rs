@@ -7,6 +7,7 @@ mod cluster;
 mod forms;
 #[path = "../in_process/mod.rs"]
 mod in_process;
+mod rounds;
 mod subscriber;
 mod tasks;
 
@@ -89,14 +90,16 @@ fn compare(by: &str, before: &Counts, after: &Counts) -> Vec<(String, f64, Strin
     after.costs.iter().map(compare).collect()
 }
 
+fn on_simulated_clock<T: Send + 'static>(
+    work: impl AsyncFnOnce() -> T + Send + 'static,
+) -> thread::JoinHandle<T> {
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().start_paused(true).build();
+    thread::Builder::new().stack_size(64 << 20).spawn(move || runtime().unwrap().block_on(work())).unwrap()
+}
+
 #[test]
 fn costs_do_not_grow_with_the_cluster() {
-    let start = |size| {
-        let runtime =
-            || tokio::runtime::Builder::new_current_thread().enable_all().start_paused(true).build();
-        let run = move || runtime().unwrap().block_on(count(size));
-        thread::Builder::new().stack_size(64 << 20).spawn(run).unwrap()
-    };
+    let start = |size| on_simulated_clock(async move || count(size).await);
     let [small, large, wide] = [SMALL, LARGE, WIDE].map(start).map(|run| run.join().unwrap());
     println!("{:?} tablets and files", [&small, &large, &wide].map(|counts| (counts.tablets, counts.files)));
     assert!(large.tablets >= 8 * small.tablets && large.files >= 8 * small.files, "the sizes are too close");

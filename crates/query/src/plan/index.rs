@@ -48,7 +48,7 @@ enum Told {
 }
 
 /// Equal values of this type cannot be told apart.
-fn has_one_form(ty: &Type) -> bool {
+pub fn has_one_form(ty: &Type) -> bool {
     use Type::*;
     ty.is_integer()
         || matches!(

@@ -25,7 +25,7 @@ pub use access::{Access, Reach};
 pub use candidate::Candidate;
 pub use display::describe;
 pub use homes::{Homes, Stored};
-pub use index::{BoundIndex, row_key};
+pub use index::{BoundIndex, has_one_form, row_key};
 pub use op::*;
 pub use test::sorts_alike;
 pub use trigger::{BoundTrigger, Triggers};

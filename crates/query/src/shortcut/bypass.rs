@@ -167,6 +167,12 @@ impl Part {
         self.bypasses = Bypasses { general, switches, cases, unreadable: unreadable.into() };
     }
 
+    /// Whether lookups may answer all of it.
+    pub fn has_shortcut(&self) -> bool {
+        let Bypasses { general, switches, .. } = &self.bypasses;
+        general.as_ref().is_some_and(|own| own.whole.is_some() || !switches.is_empty())
+    }
+
     /// For the parameters of `env`.
     pub fn bypass(&self, env: &dyn Env) -> Option<Arc<Bypass>> {
         let Bypasses { general, switches, cases, unreadable } = &self.bypasses;

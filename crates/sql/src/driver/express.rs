@@ -1,5 +1,5 @@
-//! The express lane: a short way through the driver, for a request's last statement if it names one row or lease, or begins
-//! or commits a block (journal/express-lane.md).
+//! The express lane: a short way through the driver, for a request's last statement if it names one row or lease, is a
+//! small query, or begins or commits a block (journal/express-lane.md).
 //!
 //! It has no rules or state of its own. It applies the driver's tests to the session's own attempt, and waits only for an owner.
 //! So where a test asks for more, the driver goes on from there, with every lease and buffered write in its place.
@@ -43,6 +43,8 @@ impl Session {
                 matches!(program.point, Some(Point::Read { .. } | Point::Lease(..)))
                     || program.runs_at_owner()
                     || program.releasing.is_some()
+                    || program.by_unique().is_some()
+                    || program.only_query().is_some_and(|part| part.has_shortcut())
             }
             Kind::Utility(Command::Transaction(TransactionControl::Begin { .. })) => true,
             Kind::Utility(Command::Transaction(TransactionControl::Commit { chain: false })) => {
@@ -92,6 +94,10 @@ impl Executor<'_> {
             let output = watch.over(pin!(self.run_point(point, arguments))).await?;
             began.into_iter().for_each(|began| self.session.note_reads(program, began));
             output
+        } else if self.may_run_by_unique(planning) {
+            seldom(|| self.run_by_unique(program, arguments, watch)).await?
+        } else if program.only_query().is_some() && !arguments.is_left_open {
+            watch.over(seldom(|| self.run_small_query(program, arguments))).await?
         } else {
             return Ok(None);
         };

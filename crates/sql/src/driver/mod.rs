@@ -88,6 +88,10 @@ pub struct Attempt {
     pub reached: BTreeSet<usize>,
     /// When its first attempt began, if it locks no rows but those that it proposes. It keeps none that it then skips.
     pub skips_since: Option<lg_types::Timestamp>,
+    /// Its one query has tried its shortcut already.
+    pub shortcut: Option<crate::run::Outcome>,
+    /// It is a write by a unique value, which no owner has made.
+    pub tried: Option<Box<crate::run::Proposed>>,
 }
 
 /// An attempt at work in its session. All that reads or writes rows is a method of this.

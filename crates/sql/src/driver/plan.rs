@@ -65,6 +65,9 @@ impl Executor<'_> {
             _ if self.may_run_at_owner(planning, arguments)? => {
                 self.run_at_owner(&planning.program, arguments, watch.tripped()).await?
             }
+            _ if self.may_run_by_unique(planning) => {
+                Box::pin(self.run_by_unique(&planning.program, arguments, watch)).await?
+            }
             _ if planning.program.fires_triggers => {
                 // Their statements come after its own, so it takes none of the short cuts that count on its being alone.
                 let is_alone = std::mem::take(&mut self.attempt.alone);
@@ -215,17 +218,29 @@ impl Executor<'_> {
             || self.attempt.follows == Some(Restart::Declined)
     }
 
-    /// The owner commits it, so [`Executor::end`] must have nothing to check.
     pub(super) fn may_run_at_owner(&self, planning: &Planning, arguments: &Arguments) -> Result<bool> {
+        Ok(self.may_leave_to_owner(planning)
+            && (planning.program.runs_at_owner() || self.releases_at_owner(&planning.program, arguments)?))
+    }
+
+    /// A wrong guess must not meet an explicit lease, and the higher levels must notice a row that has changed.
+    pub(super) fn may_run_by_unique(&self, planning: &Planning) -> bool {
+        planning.program.by_unique().is_some()
+            && self.may_leave_to_owner(planning)
+            && self.session.transaction.level.is_read_committed()
+            && self.session.txn.is_ordinary()
+            && self.session.node.host.active_version() >= lg_value::Action::GUESS_SINCE
+    }
+
+    /// The owner commits it, so [`Executor::end`] must have nothing to check.
+    fn may_leave_to_owner(&self, planning: &Planning) -> bool {
         // After `LOCK TABLE` it keeps its lease, so that it need not wait for one lock after another.
-        let is_allowed = matches!(planning.purpose, Purpose::Send)
+        matches!(planning.purpose, Purpose::Send)
             && self.attempt.alone
             && !self.attempt.follows.is_some_and(Restart::is_from_path)
             && !planning.reads_views()
             && !self.session.settings.skips_fast_paths
             && !self.session.txn.has_advisory_locks()
-            && self.session.txn.leases.are_plain();
-        Ok(is_allowed
-            && (planning.program.runs_at_owner() || self.releases_at_owner(&planning.program, arguments)?))
+            && self.session.txn.leases.are_plain()
     }
 }

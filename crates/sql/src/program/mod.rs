@@ -16,6 +16,7 @@ mod point;
 mod recheck;
 mod release;
 mod shown;
+mod unique;
 mod write;
 
 use std::sync::Arc;
@@ -35,6 +36,7 @@ pub use merge::Merge;
 pub use point::Point;
 use release::Releasing;
 pub use shown::{ReturnedKeys, Shown};
+pub use unique::ByUnique;
 
 use crate::call;
 
@@ -195,6 +197,8 @@ pub struct Writing {
     pub returning: Option<Vec<Expr>>,
     /// The whole statement, in a form that one row's owner can run, if it has one.
     pub at_owner: Option<SharedPlan>,
+    /// The same, if it names that row by a unique value.
+    pub by_unique: Option<Box<ByUnique>>,
     /// It draws each new row's key, as from a sequence, so no other writer is likely to want it.
     pub makes_keys: bool,
 }
@@ -346,6 +350,22 @@ impl Program {
 
     pub fn bodies(&self) -> impl Iterator<Item = &Body> {
         self.stages.iter().map(|stage| &stage.body).chain([&self.body])
+    }
+
+    /// Its write, if that is all of it, and an owner can run it once the key of its row is known.
+    pub fn by_unique(&self) -> Option<(&Writing, &ByUnique)> {
+        let writing = self.body.writing().filter(|_| self.stages.is_empty() && !self.calls_routines)?;
+        Some((writing, writing.by_unique.as_deref()?))
+    }
+
+    /// Its query, if the session has nothing to do but send the rows of that.
+    pub fn only_query(&self) -> Option<&Arc<Part>> {
+        match (&self.body, self.body.source()) {
+            (Body::Select(_), Pipeline { source: Source::Query(part), steps }) if steps.is_empty() => {
+                (self.stages.is_empty() && self.shown.is_empty() && !self.calls_routines).then_some(part)
+            }
+            _ => None,
+        }
     }
 
     /// Whether [`Session::apply`](crate::session::Session::apply) can run it.

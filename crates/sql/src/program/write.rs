@@ -20,7 +20,7 @@ pub(super) fn exprs_of(update: &Update) -> impl Iterator<Item = &Expr> {
 }
 
 /// Whether setting these columns moves the row or one of its index entries, or gives it another parent.
-fn moves_keys(table: &Table, set: &[(usize, Expr)]) -> bool {
+pub(super) fn moves_keys(table: &Table, set: &[(usize, Expr)]) -> bool {
     let referring = table.foreign_keys.iter().flat_map(|key| &key.columns);
     let indexed = table.indexes.iter().flat_map(|index| index.columns_read());
     let mut keyed = table.key.iter().chain(referring).copied().chain(indexed);
@@ -56,6 +56,7 @@ impl Layer<'_> {
                 triggers,
                 returning,
                 at_owner: None,
+                by_unique: None,
                 makes_keys: false,
             })
         };
@@ -81,10 +82,13 @@ impl Layer<'_> {
                 let mut writing = writing(&whole_row(&table, &columns))?;
                 writing.makes_keys = makes_keys(&table, &rows) && writing.triggers.is_none();
                 let source = Arc::new(pipeline);
-                return Ok(Body::Insert(Box::new(Insert { writing, source, rows, on_conflict })));
+                let mut insert = Box::new(Insert { writing, source, rows, on_conflict });
+                insert.writing.by_unique = insert.to_upsert();
+                return Ok(Body::Insert(insert));
             }
         };
         let read = set.iter().flatten().map(|(_, value)| value).chain(returning.iter().flatten());
+        let search = self.unique_search(&input)?;
         let Laid { pipeline: mut source, row } = self.lay(input, &with_read(&[], read))?;
         for (_, value) in set.iter_mut().flatten() {
             *value = expr::positioned(value, &row)?;
@@ -98,6 +102,9 @@ impl Layer<'_> {
         }
         if let (Some(set), Some(Step::Lock(lock))) = (&set, source.steps.last_mut()) {
             lock.targets[0].new_keys = writing.new_keys(set);
+        }
+        if let (Some(search), Some(set), true) = (search, &set, row.len() == table.columns.len()) {
+            writing.by_unique = search.for_update(&writing, set);
         }
         Ok(Body::Modify(Box::new(Modify { writing, source, set, merge: None })))
     }
@@ -179,6 +186,7 @@ impl Writing {
             triggers: None,
             returning: None,
             at_owner: None,
+            by_unique: None,
             makes_keys: false,
         })
     }
@@ -253,10 +261,13 @@ impl Writing {
             indexes: _,
             returning: _,
             at_owner: _,
+            by_unique: _,
             makes_keys: _,
         } = self;
         let own: Vec<_> = match &action {
-            Action::Update(update) | Action::Insert(Conflict::Update(update)) => exprs_of(update).collect(),
+            Action::Update(update) | Action::Guess(update) | Action::Insert(Conflict::Update(update)) => {
+                exprs_of(update).collect()
+            }
             Action::Delete { filter } => filter.iter().collect(),
             Action::Insert(_) => Vec::new(),
         };

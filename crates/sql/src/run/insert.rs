@@ -166,13 +166,16 @@ impl Executor<'_> {
     }
 
     /// Whole rows, with their defaults and casts and as triggers leave them, from those of the insert's source.
-    async fn proposed_rows(
+    pub(super) async fn proposed_rows(
         &mut self,
         writing: &Writing,
         templates: &[Vec<Expr>],
         given: &[Values],
         arguments: &Arguments,
     ) -> Result<Vec<Values>> {
+        if let Some(row) = self.attempt.tried.as_mut().and_then(|tried| tried.row.take()) {
+            return Ok(vec![row]);
+        }
         let count = given.len() * templates.len();
         self.session.venue.heavy_if_rows(count).await;
         let mut rows = Vec::with_capacity(count);
@@ -452,9 +455,15 @@ impl Executor<'_> {
             Some(&Some(arbiter)) => {
                 let index = &writing.indexes[arbiter];
                 let wanted = rows.iter().map(|row| index.unique_key(row)).collect::<Result<Vec<_>>>()?;
-                let keys = wanted.iter().flatten().cloned().collect();
+                let tried = self.attempt.tried.take();
+                let is_new = tried.as_ref().is_some_and(|tried| tried.is_new);
+                let keys = wanted.iter().flatten().filter(|_| !is_new).cloned().collect();
                 let found =
                     HashMap::from_iter(self.session.txn.get_all(index::storage(index.id), keys, None).await?);
+                if let ([Some(entry)], true) = (&wanted[..], tried.is_some() && !is_new) {
+                    let key = found.get(entry).map(|own| index.row_key(own)).transpose()?;
+                    self.session.node.hints.set(index, entry, key.as_ref());
+                }
                 for (row, wanted) in rows.iter().zip(&wanted) {
                     match wanted.as_ref().and_then(|key| found.get(key)) {
                         Some(entry) if update.is_some() => likely.push((index.row_key(entry)?, row)),

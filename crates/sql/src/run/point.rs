@@ -54,7 +54,7 @@ fn only(row: OnlyRow) -> Output {
 }
 
 /// `returned` is `None` if no row was written.
-fn written(command: &'static str, returns: bool, returned: Option<Values>) -> Output {
+pub(super) fn written(command: &'static str, returns: bool, returned: Option<Values>) -> Output {
     let count = Count::Affected(returned.is_some().into());
     Output::rows(command, count, Vec::from_iter(returned.filter(|_| returns)))
 }
@@ -218,11 +218,21 @@ impl Executor<'_> {
                 () = needless_wait => error!(TOO_COSTLY, "an owner cannot skip a row that is locked"),
             }
         };
+        let applied = self.apply(stored, key, &change, interrupt).await?;
+        Ok(written(command, returns, applied.affected.then_some(applied.returned)))
+    }
+
+    pub(super) async fn apply(
+        &mut self,
+        stored: &Stored,
+        key: Key,
+        change: &Change,
+        interrupt: impl Future<Output = Error>,
+    ) -> Result<lg_txn::Applied> {
         self.session.txn.rely_since(self.session.sequences.drawn_since);
         let applied =
-            self.session.txn.apply(stored.storage(), key, &change, self.session.patience(), interrupt).await;
+            self.session.txn.apply(stored.storage(), key, change, self.session.patience(), interrupt).await;
         self.session.txn.rely_since(None);
-        let applied = applied.map_err(|error| plan.name_broken(error))?;
-        Ok(written(command, returns, applied.affected.then_some(applied.returned)))
+        applied.map_err(|error| change.plan.name_broken(error))
     }
 }

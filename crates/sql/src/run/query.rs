@@ -12,7 +12,7 @@ use lg_types::{HashMap, HashSet, Key, KeyRange, Result, TableId};
 use lg_value::{Layout, Row};
 use parking_lot::Mutex;
 
-use super::{Execution, Values, index};
+use super::{Execution, Outcome, Values, index};
 use crate::call;
 use crate::driver::Executor;
 use crate::program::{Body, Lookup, Pipeline, Source};
@@ -143,7 +143,11 @@ impl Executor<'_> {
                 let (_, seen) = Box::pin(self.plan_query(part, &execution)).await?;
                 execution.to_mut().seen = Some(seen);
             }
-            if let Some(rows) = self.try_shortcut(whole, &execution).await? {
+            let found = match self.attempt.shortcut.take() {
+                Some(Outcome(found)) => found,
+                None => self.try_shortcut(whole, &execution).await?,
+            };
+            if let Some(rows) = found {
                 return Ok(Route::Found(rows, execution.seen.clone()));
             }
         }

@@ -6,6 +6,7 @@ use lg_types::{Error, KeyRange, Result, SqlState, shrunk};
 use lg_value::Value;
 
 use super::eval::Evaluation;
+use super::foresight::Foresight;
 use super::walk::ReadAhead;
 use super::{Execution, Values};
 use crate::driver::Executor;
@@ -33,6 +34,7 @@ pub(super) struct Trial<'a> {
     /// The last round of each recursion that is under way.
     pub working: Vec<(usize, Vec<Values>)>,
     pub read_ahead: Option<ReadAhead>,
+    pub foresight: Option<Foresight>,
 }
 
 pub(super) enum Stop {
@@ -138,6 +140,7 @@ impl Executor<'_> {
                 rows_read: &mut self.attempt.rows_read,
                 working: Vec::new(),
                 read_ahead: None,
+                foresight: None,
             };
             match trial.rows_of(shortcut).await {
                 Ok(rows) => {

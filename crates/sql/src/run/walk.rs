@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures::future::join;
+use futures::future::join3;
 use lg_catalog::Table;
 use lg_query::plan::BoundIndex;
 use lg_query::shortcut::{Enough, Step, Walk};
@@ -10,6 +10,7 @@ use lg_txn::{Isolation, Reading};
 use lg_types::{HashMap, HashSet, Key, Result, Span, shrunk};
 use lg_value::{Row, Unread, key};
 
+use super::foresight::Foresight;
 use super::lookup::find;
 use super::shortcut::Tagged;
 use super::trial::{Stop, Trial, Tried};
@@ -28,7 +29,7 @@ const PAGE_GROWTH: usize = 4;
 /// A parent that has more children has them read again in their turn.
 const FEW_CHILDREN: usize = 128;
 
-type Page = Vec<(Key, Row)>;
+pub(super) type Page = Vec<(Key, Row)>;
 
 /// All that a table or an index has in some spans, in key order.
 pub(super) struct ReadAhead(lg_txn::Table, Vec<Span>, Unread, Page);
@@ -54,7 +55,11 @@ impl Trial<'_> {
         };
         let (storage, reading) = (storage(child), self.reading(child, storage(child)));
         let mut scan = self.session.txn.scans(storage, vec![spans.clone()], reading).await?.remove(0);
-        let (found, children) = Box::pin(join(self.walk(walk, rows), scan.next(FEW_CHILDREN))).await;
+        let mut foresight = self.foresee(child, std::slice::from_ref(&spans));
+        let foreseen = self.read_foreseen(&mut foresight);
+        let (found, children, ()) =
+            Box::pin(join3(self.walk(walk, rows), scan.next(FEW_CHILDREN), foreseen)).await;
+        self.foresight = foresight;
         let children = children.ok().filter(|_| scan.is_finished());
         self.read_ahead =
             children.map(|page| ReadAhead(storage, spans, unread(child, storage), page.unwrap_or_default()));
@@ -95,15 +100,19 @@ impl Trial<'_> {
             count += spans.len();
             each.push(spans);
         }
-        if let Some(enough) = &walk.enough {
-            return self.search(walk, enough, each, rows).await;
-        } else if let (Some(index), [spans], [(tag, row)]) = (&walk.access.index, &each[..], &rows[..])
+        if let (Some(index), None, [spans], [(tag, row)]) =
+            (&walk.access.index, &walk.enough, &each[..], &rows[..])
             && let [Span::Key(entry)] = &spans[..]
             && self.reads_twice(walk)
         {
+            self.foresight = None;
             let (page, mut joined) = (self.by_unique(walk, index, entry).await?, Vec::new());
             self.join_page(walk, &page, (*tag, row), &mut joined)?;
             return self.run(&walk.then, joined).await;
+        }
+        self.foresight = self.foresee(walk, &each);
+        if let Some(enough) = &walk.enough {
+            return self.search(walk, enough, each, rows).await;
         }
         let (pages, places) = match &walk.too_large {
             None if walk.distinct.is_some() => self.read_distinct(walk, each).await?,
@@ -132,7 +141,7 @@ impl Trial<'_> {
     }
 
     /// Whether it needs the row of each entry. Leases are on rows, so where they count an entry cannot stand in.
-    fn reads_twice(&self, Walk { access, table, .. }: &Walk) -> bool {
+    pub fn reads_twice(&self, Walk { access, table, .. }: &Walk) -> bool {
         let leases = &self.session.txn.leases;
         let minds_leases = || {
             self.session.transaction.isolation() == Isolation::Serializable
@@ -147,11 +156,27 @@ impl Trial<'_> {
     async fn by_unique(&mut self, walk: &Walk, index: &BoundIndex, entry: &Key) -> Tried<Page> {
         // Reading the wrong row would lease it.
         let may_guess = self.session.transaction.isolation() != Isolation::Serializable;
-        if may_guess && let Some(hint) = self.session.node.hints.get(index, entry) {
-            let page = self.get(walk, rows_of(&walk.table), vec![hint]).await?;
-            if let [(_, row)] = &page[..]
+        let hint = self.session.node.hints.get(index, entry).filter(|_| may_guess);
+        let likely = match &hint {
+            None if self.snapshot.is_some() => {
+                let peeked = self.session.txn.peek(storage(walk), entry, self.snapshot.as_ref()).await?;
+                *self.rows_read += peeked.iter().flatten().count();
+                self.spend(peeked.iter().count()).await?;
+                match peeked {
+                    Some(None) => return Ok(Page::new()),
+                    peeked => peeked.flatten().map(|found| index.row_key(&found)).transpose()?,
+                }
+            }
+            hint => hint.clone(),
+        };
+        if let Some(key) = likely {
+            let page = self.get(walk, rows_of(&walk.table), vec![key]).await?;
+            if let [(key, row)] = &page[..]
                 && index.unique_key(&walk.layout.decode(row)?)?.as_ref() == Some(entry)
             {
+                if hint.is_none() {
+                    self.session.node.hints.set(index, entry, Some(key));
+                }
                 return Ok(page);
             }
         }
@@ -305,7 +330,10 @@ impl Trial<'_> {
         let share = self.too_many().div_ceil(open * cost);
         let leap = shrunk(LEAP, 2);
         let length = walk.distinct.map_or(length, |_| leap).min(share);
-        let mut pages = self.session.txn.next_pages(storage(walk), scans, length).await?;
+        let mut foresight = self.foresight.take();
+        let foreseen = self.read_foreseen(&mut foresight);
+        let mut pages = self.session.txn.next_pages_beside(storage(walk), scans, length, foreseen).await?;
+        self.foresight = foresight;
         let read: usize = pages.iter().map(Vec::len).sum();
         *self.rows_read += read;
         self.spend(read * cost + bulk(pages.iter().flatten())).await?;
@@ -334,7 +362,7 @@ impl Trial<'_> {
                 *key = index.row_key(entry)?;
             }
             let keys = pages.iter().flatten().map(|(key, _)| key.clone()).collect();
-            let rows = self.get(walk, rows_of(&walk.table), keys).await?;
+            let rows = self.listed_rows(walk, keys).await?;
             if self.session.txn.has_loaded_new_keys(walk.table.id) {
                 for (key, entry) in pages.iter().flatten() {
                     if let Some(row) = find(&rows, key)
@@ -349,6 +377,25 @@ impl Trial<'_> {
             }
         }
         Ok(pages)
+    }
+
+    /// The rows that its entries list, in key order. Only those that were not foreseen take another round.
+    async fn listed_rows(&mut self, walk: &Walk, mut keys: Vec<Key>) -> Tried<Page> {
+        let mut foresight = self.foresight.take();
+        let mut rows = foresight.as_mut().map(Foresight::take_rows).unwrap_or_default();
+        keys.sort_unstable();
+        rows.retain(|(key, _)| keys.binary_search(key).is_ok());
+        keys.retain(|key| find(&rows, key).is_none());
+        *self.rows_read += rows.len();
+        self.spend(bulk(rows.iter())).await?;
+        if rows.is_empty() {
+            rows = self.get(walk, rows_of(&walk.table), keys).await?;
+        } else if !keys.is_empty() {
+            rows.extend(self.get(walk, rows_of(&walk.table), keys).await?);
+            rows.sort_by(|a, b| a.0.cmp(&b.0));
+        }
+        foresight.into_iter().for_each(|foresight| self.learn(foresight, &rows));
+        Ok(rows)
     }
 
     fn join_page(
@@ -377,7 +424,7 @@ impl Trial<'_> {
 }
 
 /// What `walk` can do without in its table's rows. An entry is read whole.
-fn unread(Walk { table, columns, access, .. }: &Walk, storage: lg_txn::Table) -> Unread {
+pub(super) fn unread(Walk { table, columns, access, .. }: &Walk, storage: lg_txn::Table) -> Unread {
     let indexed = access.index.iter().flat_map(|index| &index.columns_read);
     let read = columns.iter().map(|(_, position)| position).chain(indexed).chain(&table.key);
     if storage.id == table.id { Unread::all_but(read.copied(), table.columns.len()) } else { Unread::NONE }
@@ -388,7 +435,7 @@ fn bulk<'a>(rows: impl Iterator<Item = &'a (Key, Row)>) -> usize {
     rows.map(|(_, row)| row.0.len() / ROW_BYTES).sum()
 }
 
-fn rows_of(table: &Table) -> lg_txn::Table {
+pub(super) fn rows_of(table: &Table) -> lg_txn::Table {
     lg_txn::Table::new(table.id, table.version)
 }
 

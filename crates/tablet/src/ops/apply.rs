@@ -7,7 +7,7 @@
 use lg_lease::{Holder, Term};
 use lg_log::Fence;
 use lg_types::{Error, Key, Mode, Span, Timestamp, TxnId, invariant};
-use lg_value::{Row, Write};
+use lg_value::{Action, Row, Write};
 
 use super::permit::Writing;
 use super::read::ready;
@@ -50,6 +50,16 @@ impl Apply {
             (ride.row, ride.changed) = (row, true);
         }
         Ok(self.answer(tablet, Applied { affected, returned: outcome.returned }))
+    }
+
+    /// A wrong guess must not wait behind its row's holder. Once it is in line, it stays.
+    fn has_guessed_wrong(&self, tablet: &Tablet, progress: &Progress) -> Step<bool> {
+        if progress.since.is_some() || !matches!(self.change.plan.action, Action::Guess(_)) {
+            return Ok(false);
+        }
+        let row = ready(tablet.rows.get(&self.key, None, progress.fetched.as_deref())?)?.row;
+        let layout = tablet.ledger.layout.as_ref().ok_or_else(no_layout)?;
+        Ok(invariant::contain(|| self.change.misses(layout, row.as_ref())).unwrap_or(true))
     }
 
     fn answer(&self, tablet: &mut Tablet, applied: Applied) -> Applied {
@@ -103,6 +113,13 @@ impl Serve for Apply {
         let (txn, span) = (self.as_txn(), Span::Key(self.key.clone()));
         let holder = Holder::Txn(txn);
         tablet.check_inside(std::iter::once(&span))?;
+        if self.has_guessed_wrong(tablet, progress)? {
+            // Saved, so that no copy that is still on its way can succeed.
+            return Ok((
+                self.answer(tablet, Applied { affected: false, returned: Vec::new() }),
+                After::Saved,
+            ));
+        }
         let at = tablet.issue()?;
         tablet.enter(txn, progress, at)?;
         if let Some(mut ride) = tablet.ride.take() {

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use super::check_count;
 use crate::job::{After, Need, Progress, Serve, Step};
 use crate::protocol::{
-    Changed, ChangedKeys, FreshRead, Keep, MAX_SPANS, NarrowRead, NodeNow, Now, PAGE_BYTES, Page, Pin,
+    Changed, ChangedKeys, FreshRead, Keep, MAX_SPANS, NarrowRead, NodeNow, Now, PAGE_BYTES, Page, Peek, Pin,
     PlanScan, Read, Survey, Unpin, Window,
 };
 use crate::readers::Care;
@@ -200,6 +200,20 @@ impl Serve for FreshRead {
 
     fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Page, After)> {
         self.0.step_freshly(tablet, progress)
+    }
+
+    fn key(&self) -> Option<&Key> {
+        self.0.key()
+    }
+}
+
+impl Serve for Peek {
+    type Answer = Page;
+
+    fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Page, After)> {
+        let (page, after) = self.0.step_freshly(tablet, progress)?;
+        let after = if page.rows.is_empty() { after } else { After::Nothing };
+        Ok((page, after))
     }
 
     fn key(&self) -> Option<&Key> {

@@ -32,7 +32,7 @@ macro_rules! groups {
     };
 }
 
-groups!(Reserve AwaitTurn Drain Lock LockBriefly KeepAlive Unlock Vouch Commit Prepare Decide KeepChanges Changed OutlineLeases Now);
+groups!(NarrowRead Reserve AwaitTurn Drain Lock LockBriefly KeepAlive Unlock Vouch Commit Prepare Decide KeepChanges Changed OutlineLeases Now);
 
 impl Node {
     pub(super) fn serve_together(self: &Arc<Self>) {
@@ -80,8 +80,11 @@ impl Node {
                 let results =
                     Vec::from_iter(results.into_iter().map(|own| own.unwrap_or(Err(Refusal::Moved))));
                 // As for a survey, a node that serves none of them has checked no warrant.
-                let is_served = results.iter().any(|own| !matches!(own, Err(Refusal::Unserved)));
-                reply(if is_served { Ok(results) } else { Err(Refusal::Unserved) })
+                let is_served =
+                    results.iter().any(|own| !matches!(own, Err(Refusal::Unserved | Refusal::Moved)));
+                let may_have_run = results.iter().any(|own| matches!(own, Err(Refusal::Moved)));
+                let refusal = if may_have_run { Refusal::Moved } else { Refusal::Unserved };
+                reply(if is_served { Ok(results) } else { Err(refusal) })
             });
         });
     }

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use lg_mux::Lane;
 use lg_tablet::protocol::{Groups, Op, Refusal, Request, TOGETHER_SINCE, Together};
 use lg_types::cluster::TabletInfo;
-use lg_types::{KeyRange, NodeId, Result, Span, SqlState};
+use lg_types::{Error, KeyRange, NodeId, Result, Span, SqlState};
 
 use super::{Leg, Retry, Route, reaching};
 use crate::{Gateway, Table, news};
@@ -80,31 +80,49 @@ impl Gateway {
         make: &impl Fn(&Leg<Span>) -> O,
     ) -> Result<Answers<'a, O>> {
         let all = Together(legs.iter().map(|leg| (leg.tablet.id, leg.tablet.epoch, make(leg))).collect());
-        let (first, mut retry) = (legs[0].tablet.clone(), Retry::new(route));
-        let (results, may_have_run) = tokio::select! {
-            biased;
-            results = self.attempt(&first, all, &mut retry) => (results?.unwrap_or_default(), retry.may_have_run()),
-            () = self.atlas.superseded_or_slow(&first) => (Vec::new(), true),
-        };
-        let (mut results, mut answers, mut alone) = (results.into_iter(), Vec::new(), Vec::new());
-        for leg in legs {
-            let may_have_run = match results.next() {
-                Some(Ok(answer)) => {
-                    news::note_answer::<O>(&answer, self.host.clock.latest());
-                    answers.push((leg, answer));
-                    continue;
-                }
-                // Whoever asks alone knows what a cancellation means.
-                Some(Err(Refusal::Failed(error))) if error.state != SqlState::QUERY_CANCELED => {
-                    return Err(error);
-                }
-                Some(Err(Refusal::Unserved | Refusal::Unable(_))) => route.may_have_run,
-                _ => may_have_run,
-            };
-            alone.push(self.in_order(Route { may_have_run, ..route }, spans, leg.covers, make));
+        let results = self.try_together(route, &legs[0].tablet, all).await?;
+        let (mut answers, mut alone) = (Vec::new(), Vec::new());
+        for (leg, result) in legs.into_iter().zip(results) {
+            match result {
+                Ok(answer) => answers.push((leg, answer)),
+                Err(route) => alone.push(self.in_order(route, spans, leg.covers, make)),
+            }
         }
         answers.extend(try_join_all(alone).await?.into_iter().flatten());
         Ok(answers)
+    }
+
+    /// Sends `all` once, by way of its `first` tablet. Gives each one's answer, or the route by which to ask it alone.
+    pub(crate) async fn try_together<O: Groups>(
+        &self,
+        route: Route,
+        first: &Arc<TabletInfo>,
+        all: Together<O>,
+    ) -> Result<Vec<Result<O::Output, Route>>> {
+        let (count, mut retry) = (all.0.len(), Retry::new(route));
+        let (results, may_have_run) = tokio::select! {
+            biased;
+            results = self.attempt(first, all, &mut retry) => match results {
+                // There may yet be room for each answer in a message of its own.
+                Err(Error { state: SqlState::LIMIT_EXCEEDED | SqlState::OUT_OF_MEMORY, .. }) if !route.saves => {
+                    (Vec::new(), true)
+                }
+                results => (results?.unwrap_or_default(), retry.may_have_run()),
+            },
+            () = self.atlas.superseded_or_slow(first) => (Vec::new(), true),
+        };
+        let mut results = results.into_iter();
+        let outcome = |_| match results.next() {
+            Some(Ok(answer)) => {
+                news::note_answer::<O>(&answer, self.host.clock.latest());
+                Ok(Ok(answer))
+            }
+            // Whoever asks alone knows what a cancellation means.
+            Some(Err(Refusal::Failed(error))) if error.state != SqlState::QUERY_CANCELED => Err(error),
+            Some(Err(Refusal::Unserved | Refusal::Unable(_))) => Ok(Err(route)),
+            _ => Ok(Err(Route { may_have_run, ..route })),
+        };
+        (0..count).map(outcome).collect()
     }
 
     /// Tells each tablet something that needs no answer.
