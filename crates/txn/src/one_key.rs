@@ -5,7 +5,7 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use lg_tablet::protocol::{Lock, Locked, NarrowRead, Page, Peek, Read, Wait, Window};
+use lg_tablet::protocol::{Lock, Locked, NarrowRead, Op, Page, Peek, Read, Wait, Window};
 use lg_types::cluster::TabletInfo;
 use lg_types::{Key, Mode, Result, Span, seldom};
 use lg_value::{Row, Unread};
@@ -72,18 +72,51 @@ impl Session {
         key: &Key,
         guess: Option<&Snapshot>,
     ) -> Result<Option<Option<Row>>> {
-        if !self.is_ordinary()
-            || self.txn.tables.contains_key(&index.id)
+        if !self.sees_only_saved(index)
             || guess.is_some_and(|snapshot| !snapshot.is_guess())
             || self.gateway.host.active_version() < Peek::SINCE
         {
             return Ok(None);
         }
-        let (_place, at) = (self.admit(index, Some(key)).await?, guess.map(Snapshot::at));
-        let peek = |tablet: &Arc<TabletInfo>| Peek(Read { at, ..self.read_request(index, key, tablet) });
-        let (_, page) = self.gateway.ask(Route::reading(index), key, peek).await?;
-        let has_missed = at.is_some_and(|at| page.newest > at);
-        Ok(only_row(page).filter(|_| !has_missed))
+        let page = self.read_saved(index, key, guess, Peek).await?;
+        if page.rows.is_empty() {
+            guess.map_or(Ok(()), |guess| guess.check_shows(page.newest))?;
+        }
+        Ok(only_row(page))
+    }
+
+    /// [`Session::get_within`] for one key. `None` if a scan must read it.
+    pub(crate) async fn get_one(
+        &mut self,
+        table: Table,
+        key: &Key,
+        reading: &Reading,
+    ) -> Result<Option<Page>> {
+        if !self.sees_only_saved(table) || self.gateway.host.active_version() < NarrowRead::SINCE {
+            return Ok(None);
+        }
+        let (snapshot, unread) = (reading.snapshot.as_ref(), reading.unread);
+        let narrow = |read| NarrowRead { read, is_fresh: snapshot.is_some_and(Snapshot::is_guess), unread };
+        let page = self.read_saved(table, key, snapshot, narrow).await?;
+        snapshot.map_or(Ok(()), |snapshot| snapshot.check_shows(page.newest))?;
+        Ok(Some(page).filter(|page| page.rest.is_none()))
+    }
+
+    /// It has no lease or write in `table` that a read would have to mind.
+    fn sees_only_saved(&self, table: Table) -> bool {
+        self.is_ordinary() && !self.txn.tables.contains_key(&table.id)
+    }
+
+    async fn read_saved<O: Op<Output = Page>>(
+        &mut self,
+        table: Table,
+        key: &Key,
+        snapshot: Option<&Snapshot>,
+        make: impl Fn(Read) -> O,
+    ) -> Result<Page> {
+        let (_place, at) = (self.admit(table, Some(key)).await?, snapshot.map(Snapshot::at));
+        let read = |tablet: &Arc<TabletInfo>| make(Read { at, ..self.read_request(table, key, tablet) });
+        Ok(self.gateway.ask(Route::reading(table), key, read).await?.1)
     }
 
     async fn scan_key(&mut self, table: Table, key: &Key) -> Result<Option<Row>> {

@@ -12,7 +12,7 @@ use futures::stream::FuturesOrdered;
 use lg_rows::Limit;
 pub(crate) use lg_tablet::protocol::concurrent_update;
 use lg_tablet::protocol::{FreshRead, Glance, Hold, NarrowRead, PAGE_BYTES, Page, Read, Wait, Window};
-use lg_types::{Error, Key, KeyRange, Mode, Result, Span, SqlState, TableId, Timestamp, error};
+use lg_types::{Error, Key, KeyRange, Mode, Result, Span, SqlState, TableId, Timestamp};
 use lg_value::{Row, Unread};
 
 use self::together::fill_all;
@@ -235,6 +235,21 @@ impl Session {
 
     /// As [`Session::get_all`], but it gives up once the rows pass `bytes`.
     pub async fn get_within(
+        &mut self,
+        table: Table,
+        keys: Vec<Key>,
+        reading: Reading,
+        bytes: usize,
+    ) -> Result<Option<Vec<(Key, Row)>>> {
+        if let [key] = &keys[..]
+            && let Some(Page { rows, .. }) = self.get_one(table, key, &reading).await?
+        {
+            return Ok(Some(rows).filter(|rows| rows.iter().all(|(_, row)| row.0.len() <= bytes)));
+        }
+        Box::pin(self.scan_keys(table, keys, reading, bytes)).await
+    }
+
+    async fn scan_keys(
         &mut self,
         table: Table,
         keys: Vec<Key>,
@@ -729,9 +744,7 @@ impl Scan {
     /// Makes an owner's answer to `leg` a page of all that is `within`.
     fn of_leg(&self, mut leg: Leg<Span>, mut page: Page, within: &KeyRange) -> Result<Page> {
         let reverse = self.route.reverse;
-        if self.guess().is_some_and(|guess| page.newest > guess.at()) {
-            return Err(error!(SNAPSHOT_TOO_OLD, "a row is newer than the snapshot that was guessed"));
-        }
+        self.snapshot.as_ref().map_or(Ok(()), |snapshot| snapshot.check_shows(page.newest))?;
         match page.rest.take().and_then(|rest| rest.intersect(&leg.covers)) {
             Some(rest) if reverse => leg.covers.start = rest.end.ok_or_else(no_progress)?,
             Some(rest) => leg.covers.end = Some(rest.start),

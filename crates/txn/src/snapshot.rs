@@ -53,6 +53,14 @@ impl Snapshot {
         self.0.is_guess
     }
 
+    /// A guess will not do for keys whose `newest` write is later, since that may have been acknowledged first.
+    pub(crate) fn check_shows(&self, newest: Timestamp) -> Result<()> {
+        if self.is_guess() && newest > self.at() {
+            return Err(error!(SNAPSHOT_TOO_OLD, "a row is newer than the snapshot that was guessed"));
+        }
+        Ok(())
+    }
+
     /// Its time, for the files of a scan. They do not tell whether they have hidden a newer row, as a guess needs.
     pub(crate) fn at_for_scan(&self) -> Result<Timestamp> {
         if self.is_guess() { Err(needs_real_snapshot()) } else { Ok(self.at()) }

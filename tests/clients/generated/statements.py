@@ -365,7 +365,16 @@ def update_by_code(table, id, amount):
 
 def upsert_by_code(table, id, amount):
     own = insert(table, id, amount, "add")
-    return without_leases(replace(own, sql=own.sql.replace("(id)", "(code)")))
+
+    def effect(client):
+        since = client.world.time
+        answer = yield from own.effect(client)
+        # If its row is deleted while it waits, it starts again, behind any other that waits. So does PostgreSQL's.
+        was_deleted = any(write.deletes for write in client.world.writes_since(since, own.keys))
+        require(not (was_deleted and len(client.world.waiting) > 1))
+        return answer
+
+    return without_leases(replace(own, sql=own.sql.replace("(id)", "(code)"), effect=effect))
 
 
 # Cursors

@@ -9,7 +9,7 @@ use std::borrow::Cow;
 use lg_catalog::{Index, Table};
 use lg_types::{Error, Key, Result, TableId};
 use lg_value::key::{self, Order};
-use lg_value::{Context, Expr, Inputs, Row, Type, Value};
+use lg_value::{Context, Expr, Inputs, Row, Type, Value, ValueRef};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -191,9 +191,9 @@ impl BoundIndex {
 
 /// As [`BoundIndex::row_key`], for an index of so many `keys`.
 pub fn row_key(keys: usize, entry: &Row) -> Result<Key> {
-    for place in [keys, keys + 1] {
-        if let Some(Value::Bytes(key)) = entry.get(place)? {
-            return Ok(key[..].into());
+    for field in entry.fields()?.skip(keys).take(2) {
+        if let ValueRef::Bytes(key) = field?.value()? {
+            return Ok(key.into());
         }
     }
     Err(Error::internal("an index entry names no row"))

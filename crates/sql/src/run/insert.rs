@@ -156,7 +156,10 @@ impl Executor<'_> {
         touched: &mut HashSet<Key>,
         loads: &mut Option<Loads>,
     ) -> Result<()> {
-        if let Some(on_conflict) = on_conflict {
+        // Then its commit takes its leases. If the value is no longer free by then, the statement starts again.
+        let is_new =
+            self.attempt.later == Later::All && self.attempt.tried.as_ref().is_some_and(|own| own.is_new);
+        if let Some(on_conflict) = on_conflict.as_ref().filter(|_| !is_new) {
             return Box::pin(self.upsert(writing, on_conflict, rows, arguments, written, touched)).await;
         }
         for row in &rows {

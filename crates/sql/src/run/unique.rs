@@ -4,7 +4,7 @@
 //! The owner writes only a row that has it, and then no other row does. In any other case nothing is written, and the
 //! general path decides.
 
-use lg_types::{Key, Result, Span};
+use lg_types::{Key, Result, Span, Timestamp};
 use lg_value::{Change, Row};
 
 use super::point::written;
@@ -35,6 +35,7 @@ impl Executor<'_> {
         watch: &mut Watch<'_>,
     ) -> Result<Output> {
         if let Some((writing, unique)) = program.by_unique() {
+            let began = self.session.node.host.clock.now();
             let (proposed, found) =
                 watch.over(self.find_likely(&program.body, writing, unique, arguments)).await?;
             if let Found::Likely(key) = &found {
@@ -49,11 +50,22 @@ impl Executor<'_> {
                     let command = if proposed.is_some() { "INSERT 0" } else { "UPDATE" };
                     return Ok(written(command, writing.returning.is_some(), Some(applied.returned)));
                 }
+            } else if let (Found::Absent, None) = (&found, &proposed) {
+                return watch.over(Box::pin(self.update_nothing(writing, began))).await;
             }
             self.attempt.tried =
                 Some(Box::new(Proposed { row: proposed, is_new: matches!(found, Found::Absent) }));
         }
         watch.over(Box::pin(self.run(program, arguments))).await
+    }
+
+    /// The index may have lacked the value, when it `began`, only because the holder of a `LOCK TABLE` had yet to commit.
+    async fn update_nothing(&mut self, writing: &Writing, began: Timestamp) -> Result<Output> {
+        self.confirm_meanings().await?;
+        self.rely_from(began);
+        let met = self.session.txn.meet_table_lock(writing.stored.storage()).await;
+        self.session.txn.rely_since(None);
+        met.map(|()| written("UPDATE", writing.returning.is_some(), None))
     }
 
     /// With the row that an upsert proposes.

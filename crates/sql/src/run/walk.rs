@@ -8,7 +8,7 @@ use lg_query::plan::BoundIndex;
 use lg_query::shortcut::{Enough, Step, Walk};
 use lg_txn::{Isolation, Reading};
 use lg_types::{HashMap, HashSet, Key, Result, Span, shrunk};
-use lg_value::{Row, Unread, key};
+use lg_value::{Row, Unread, Value, key};
 
 use super::foresight::Foresight;
 use super::lookup::find;
@@ -108,7 +108,7 @@ impl Trial<'_> {
             self.foresight = None;
             let (page, mut joined) = (self.by_unique(walk, index, entry).await?, Vec::new());
             self.join_page(walk, &page, (*tag, row), &mut joined)?;
-            return self.run(&walk.then, joined).await;
+            return self.after(walk, joined).await;
         }
         self.foresight = self.foresee(walk, &each);
         if let Some(enough) = &walk.enough {
@@ -137,7 +137,12 @@ impl Trial<'_> {
         for ((tag, row), place) in rows.iter().zip(places) {
             self.join_page(walk, &pages[place], (*tag, row), &mut joined)?;
         }
-        self.run(&walk.then, joined).await
+        self.after(walk, joined).await
+    }
+
+    /// Most walks do nothing more with their rows, and then need no room for the state of further steps.
+    async fn after(&mut self, walk: &Walk, rows: Vec<Tagged>) -> Tried<Vec<Tagged>> {
+        if walk.then.is_empty() { Ok(rows) } else { self.run(&walk.then, rows).await }
     }
 
     /// Whether it needs the row of each entry. Leases are on rows, so where they count an entry cannot stand in.
@@ -172,7 +177,7 @@ impl Trial<'_> {
         if let Some(key) = likely {
             let page = self.get(walk, rows_of(&walk.table), vec![key]).await?;
             if let [(key, row)] = &page[..]
-                && index.unique_key(&walk.layout.decode(row)?)?.as_ref() == Some(entry)
+                && unique_key(walk, index, row)?.as_ref() == Some(entry)
             {
                 if hint.is_none() {
                     self.session.node.hints.set(index, entry, Some(key));
@@ -266,10 +271,7 @@ impl Trial<'_> {
             for (place, page) in self.stored_rows(walk, pages).await?.iter().enumerate() {
                 self.join_page(walk, page, (place, &rows[open[place].of].1), &mut joined)?;
             }
-            self.run(&walk.then, joined)
-                .await?
-                .into_iter()
-                .for_each(|(place, row)| open[place].found.push(row));
+            self.after(walk, joined).await?.into_iter().for_each(|(place, row)| open[place].found.push(row));
             for (search, scan) in std::mem::take(&mut open).into_iter().zip(std::mem::take(&mut scans)) {
                 if scan.is_finished() || self.has_enough(enough, &search)? {
                     done.push(search);
@@ -421,6 +423,15 @@ impl Trial<'_> {
         }
         Ok(())
     }
+}
+
+/// Decodes only the columns that `index` reads.
+fn unique_key(Walk { layout, .. }: &Walk, index: &BoundIndex, row: &Row) -> Result<Option<Key>> {
+    let mut values = vec![Value::Null; layout.columns.len()];
+    for &column in &index.columns_read {
+        values[column] = layout.get(row, column)?;
+    }
+    index.unique_key(&values)
 }
 
 /// What `walk` can do without in its table's rows. An entry is read whole.
