@@ -29,7 +29,7 @@ All of these were only argued.
 | A block's index entries are leased by its prepares, as a lone statement's already are | 5 of a new order's 34 requests, and no round | A lone statement runs again if an entry is taken. A block cannot, so its `COMMIT` would fail at `READ COMMITTED` beside any serializable reader of that index |
 | `CACHE n` asks nothing while it has values | 4 requests, and 4 (R + C) | It would give out values during another session's `RESTART`, unless commits learn to refuse old blocks |
 | Children and their indexes in the parent's tablet; stripes for a rising index | Half of a new order's requests or more | Not built. It is the only way that we see to that goal |
-| One request for each owner, not each tablet | Perhaps a third of the last 20 orders' requests. They took about 12, once load had cut the table into 51 tablets | Each tablet must still be confirmed |
+| One request for each owner, not each tablet | Perhaps a third of the last 20 orders' requests. They took about 12, once load had cut the table into 51 tablets | Each tablet must still be confirmed. It was [built later](reads-by-index.md) |
 | A pipeline's ranges are read and leased ahead too | About 28 of the 32 rounds of TPC-C's delivery | That is 4% of its transactions |
 
 ## The first TPC-C at size

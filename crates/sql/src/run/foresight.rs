@@ -4,7 +4,7 @@
 //! Both are read at one snapshot, and the entries alone say which rows count. So a wrong hint costs only its requests.
 
 use lg_query::shortcut::Walk;
-use lg_types::{Key, Span};
+use lg_types::{Key, Result, Span};
 use lg_value::Unread;
 
 use super::hints::{self, Listed};
@@ -17,15 +17,21 @@ pub(super) struct Foresight {
     table: lg_txn::Table,
     unread: Unread,
     hint: Option<Listed>,
-    /// The hint's rows have been asked for.
-    has_asked: bool,
-    /// In key order.
-    rows: Page,
+    /// The hint's rows in key order, once they have been asked for.
+    rows: Option<Result<Page>>,
 }
 
 impl Foresight {
-    pub fn take_rows(&mut self) -> Page {
-        std::mem::take(&mut self.rows)
+    /// Those of the sorted `keys` that it has. Its failure counts only if it read no others.
+    pub fn take_rows(&mut self, keys: &[Key]) -> Result<Page> {
+        let counts = |key: &[u8]| keys.binary_search_by(|own| own[..].cmp(key)).is_ok();
+        let mut rows = match self.rows.take() {
+            Some(Ok(rows)) => rows,
+            Some(Err(error)) if self.hint.iter().flat_map(Listed::keys).all(counts) => return Err(error),
+            _ => Page::new(),
+        };
+        rows.retain(|(key, _)| counts(key));
+        Ok(rows)
     }
 }
 
@@ -40,25 +46,24 @@ impl Trial<'_> {
         let name = hints::hash((index.id, each, unread, walk.access.reverse, walk.enough.is_some()));
         earlier.filter(|own| (own.name, own.table, own.unread) == (name, table, unread)).or_else(|| {
             let hint = self.session.node.hints.listed(name);
-            Some(Foresight { name, table, unread, hint, has_asked: false, rows: Page::new() })
+            Some(Foresight { name, table, unread, hint, rows: None })
         })
     }
 
-    /// To be run beside the read of the entries. If it fails, any row that counts is asked for again.
+    /// To be run beside the read of the entries.
     pub fn read_foreseen<'f>(
         &self,
         foresight: &'f mut Option<Foresight>,
     ) -> impl Future<Output = ()> + use<'f> {
-        let read = foresight.as_mut().filter(|own| !own.has_asked).and_then(|own| {
+        let read = foresight.as_mut().filter(|own| own.rows.is_none()).and_then(|own| {
             let keys = own.hint.as_ref().filter(|hint| hint.was_useful())?.keys().map(Key::from).collect();
             let reading =
                 lg_txn::Reading { snapshot: self.snapshot.clone(), unread: own.unread, ..Default::default() };
-            own.has_asked = true;
             Some((self.session.txn.read_ahead(own.table, keys, reading), &mut own.rows))
         });
         async {
             if let Some((read, rows)) = read {
-                *rows = read.await.ok().flatten().unwrap_or_default();
+                *rows = Some(read.await.map(Option::unwrap_or_default));
             }
         }
     }

@@ -10,7 +10,6 @@ use lg_txn::{Isolation, Reading};
 use lg_types::{HashMap, HashSet, Key, Result, Span, shrunk};
 use lg_value::{Row, Unread, Value, key};
 
-use super::foresight::Foresight;
 use super::lookup::find;
 use super::shortcut::Tagged;
 use super::trial::{Stop, Trial, Tried};
@@ -384,9 +383,8 @@ impl Trial<'_> {
     /// The rows that its entries list, in key order. Only those that were not foreseen take another round.
     async fn listed_rows(&mut self, walk: &Walk, mut keys: Vec<Key>) -> Tried<Page> {
         let mut foresight = self.foresight.take();
-        let mut rows = foresight.as_mut().map(Foresight::take_rows).unwrap_or_default();
         keys.sort_unstable();
-        rows.retain(|(key, _)| keys.binary_search(key).is_ok());
+        let mut rows = foresight.as_mut().map_or(Ok(Page::new()), |own| own.take_rows(&keys))?;
         keys.retain(|key| find(&rows, key).is_none());
         *self.rows_read += rows.len();
         self.spend(bulk(rows.iter())).await?;
