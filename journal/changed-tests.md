@@ -276,3 +276,10 @@ A model that had not written them read these. It found that the first could have
 | `test_generated_definitions.py` | It excused a refusal of `REINDEX` or `REFRESH` to one who is not the owner | The excuse is gone | Stricter |
 | `generated/statements.py`, acquires | Nothing | Some leave out `attach`, and a repeated one always says it | The same steps for each seed, and the same answers |
 | The simulator's `errors` checker | In 1 of 300 `slow-node` seeds a row's list of writes outgrew an owner's answer. The simulator's client got `40L09`, which SQL never shows | That state passes for a row whose list has over 8,000 bytes. The write must still never appear | |
+
+## Reads by index
+
+| Test | What was wrong | Change | Verdict |
+|---|---|---|---|
+| `size/exceptions.txt` | `claim of an idle group` has always asked every node for the time, which 72 other requests hid: it took 72 on 6 nodes and 126 on 60. It now takes 20 and 95 | It is listed under `small_statement_asks_every_node` | No count rose. The form must now grow with the nodes, until that issue is fixed, and still may not with the tablets |
+| `generated/paths.py`, `generated/statements.py` | Nothing | Half of the runs that go as planned force a hand-over from the express lane, by dice of their own. `update_even` shares its model with an update by a unique value | As strict: no statement or check changed |

@@ -34,7 +34,20 @@ R is a round trip to an owner, C its confirmation, and F a write's round with it
 | An upsert whose value is absent leaves its leases to its commit, as a lone insert does | 4R + 3C + F | 2R + C + F |
 | The express lane takes a query that is only a shortcut, and one key is read with no scan around it | | Fewer futures and lists |
 
-A serial key adds R + C to each upsert, as before. COUNTS
+A serial key adds R + C to each upsert, as before.
+
+These are the gateway's requests for each statement, by pgbench with 32 clients on 8 nodes, in one run of 3 s after another to warm up. The schema was new to the code:
+accounts with uuid keys and a unique address, and messages by organisation and time. The changes were not counted apart.
+
+| Requests | Before | After |
+|---|--:|--:|
+| A read by one of 2,000 addresses; of 100,000 | 1.0; 1.8 | 1.0; 1.9 |
+| An organisation's last 20 messages, in a table of few tablets | 5.8 | 3.9 |
+| An account by its address, joined to its last 5 messages | 7.0 | 6.0 |
+| An update by address | 3.0 | 1.0 |
+| An upsert with a serial key that updates; that inserts | 8.1; 8.0 | 2.1; 6.1 |
+
+Upserts of one hot row now share an fsync. The machine was far too busy to time anything, but there 32 clients made 334 of them in 3 s before, and 5,400 in an unoptimized build after.
 
 ## Why the answers hold
 
