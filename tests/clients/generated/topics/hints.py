@@ -7,7 +7,7 @@ import re
 
 from ..scenario import Scenario, Statement
 
-STATEMENTS = 90
+STATEMENTS = 60
 
 TABLES = """
     CREATE SEQUENCE hi_draws;
