@@ -57,6 +57,9 @@ Upserts of one hot row now share an fsync. The machine was far too busy to time 
 - **A guessed update** has the unique value in its filter, and the owner tests that under the row's lease. If it writes nothing, the general path runs, and follows a row that has moved.
   The owner also tests the saved row before it queues, so a wrong guess waits for nobody. That refusal is logged, or a late copy of the request could write beside the general path.
 
+Against 24 clients that counted by unique values for 45 s, while rows changed keys or were deleted and five nodes were paused in turn, the sum was exact and no read missed a row or went back.
+One delete failed with `40P01`. With only upserts and deletes for 20 s, `a3a542b4` had 64 such errors in 1,200 statements, and this build none in 2,900.
+
 ## What it costs
 
 - A guessed write whose row fails the statement's own condition, as in `AND version = $2`, takes one logged round more than before.
