@@ -52,4 +52,19 @@ This is the fullest owner's share on the paused clock, with 8 nodes and 512 clie
 **A tablet that swamps its node also splits without a flush,** if its log is under 2 MiB and the link carries that in 50 ms. Two windows of such a load make a log that used to be flushed first: six synced files, and
 more for a running join's snapshot. Writers could add 2 MiB during that flush, so the longest pause is what it was. The paused clock cannot show this gain, and it was not timed alone.
 
+Then plain builds took turns in the 1 Gbit/s lab on a 32-core EPYC (Zen 3). Each loaded 10 million shipments, and was at once offered 50,000 updates a second beside joins, with `--warmup 0`.
+The later build had all three changes, but also cheaper joins and [other trials](the-core-threads-share.md#the-timing-showed-no-gain) that did not move the peak. Cells are p99 in ms, by the second of arrival.
+
+| Build; the host's wait in s | 1 | 2 | 3 | 4 | 5 | 6 | The median second |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `a3a542b4`; 75 | 856 | 909 | 819 | 672 | 520 | 371 | 479 |
+| The same; 35 | 1,155 | 1,139 | 1,004 | 885 | 741 | 623 | 402 |
+| The same; 1 | 950 | 979 | 905 | 774 | 631 | 428 | 78 |
+| Later; 152 | 1,188 | 1,499 | 2,007 | 2,040 | 1,876 | 1,688 | 1,786 |
+| Later; 2 | 573 | 487 | 315 | 150 | 60 | 48 | 51 |
+| Later; 2 | 664 | 606 | 434 | 209 | 48 | 45 | 45 |
+
+On a quiet host the backlog is about a third smaller, and is gone by the fifth second, where it still stood at 428 ms in the sixth. The older build had only one quiet run. On a busy host the later one fell behind, and served 44,900 a second.
+**The seconds after the backlog lie around 50 ms, so the least goal is still not shown.**
+
 Cutting a fresh load's tail in advance was only argued. Nothing says which keys will be hot. Halving towards the end would still leave one owner half of any hot tail, and quiet pieces are joined again within 20 s.

@@ -31,6 +31,22 @@ No function of ours has 2%. The hottest instructions of those that we looked at 
 | A block of up to 14 KiB grows by allocating, copying and freeing. jemalloc's `realloc` has no quick path, and looks the block up in a tree | At most 0.6% of the core thread, 0.5% of the sessions', and 4% of the journal's |
 | A journal's spare files are filled from one buffer of zeros, not from a new MiB each | 0.6% of the core thread, in stalls, while the journal grows. That is just when a load begins |
 
+## The timing showed no gain
+
+We also tried one codegen unit for every crate but the four largest, hoping for [most of its 2 to 11%](shipped-build.md#optimizing-the-plain-build-too-not-kept) without the long build.
+The commit "Try one codegen unit for all but the four largest crates" has it.
+
+Plain builds took turns in the 1 Gbit/s lab on a 32-core EPYC (Zen 3), with 10 million shipments and 3,072 connections. The later had that setting, the two changes above, and cheaper joins. This is saturated, without joins.
+
+| | `a3a542b4` | With all of them |
+|---|--:|--:|
+| Updates a second | 46,800; 62,200; 64,700 | 53,700; 63,100; 64,500 |
+| The nodes' CPU for each, µs | 404; 333; 313 | 373; 328; 321 |
+| The host kept the cores waiting, s of the whole run | 75; 35; 1 | 152; 2; 2 |
+
+**The two cannot be told apart,** so the setting was not kept. The two small changes rest on the profile alone, and are far below what such runs can show.
+At that peak the sessions' threads are as full as the core threads, 7.9 of 8 each, and the generator has 7. So a gain on the core thread alone may not raise it.
+
 ## Only argued
 
 | Option | At most | Why not |
