@@ -4,7 +4,7 @@
 [ -z "$CPUS" ] || taskset -cp "$CPUS" $$ >/dev/null
 work=$(mktemp -d) && chmod 755 "$work"
 declare -A urls
-etcd_members=()
+others=()
 
 # PostgreSQL refuses to run as root.
 unprivileged() {
@@ -30,12 +30,31 @@ start_leasegrid() {
   urls[leasegrid]=$("$LEASEGRID" urls --dir "$work/leasegrid")
 }
 
+# Another build of Leasegrid.
+start_earlier() {
+  "$EARLIER" up --detach --dir "$work/earlier" --port $((PORT + 1000)) >/dev/null
+  urls[earlier]=$("$EARLIER" urls --dir "$work/earlier")
+}
+
 stop_all() {
-  for member in "${etcd_members[@]}"; do kill -KILL "$member"; done
+  for pid in "${others[@]}"; do kill -KILL "$pid"; done
   for data in "$work"/postgres/?; do [ ! -d "$data" ] || unprivileged pg_ctl -D "$data" -m immediate -s stop || true; done
   [ ! -d "$work/leasegrid" ] || "$LEASEGRID" down --dir "$work/leasegrid" >/dev/null
+  [ ! -d "$work/earlier" ] || "$EARLIER" down --dir "$work/earlier" >/dev/null
   rm -rf "$work"
 }
 trap stop_all EXIT
 
 sql() { psql -XqAt -v ON_ERROR_STOP=1 "$(head -1 <<<"${urls[$1]}")" "${@:2}"; }
+
+load_parcels() {
+  awk 'BEGIN { for (id = 1; id <= 1000000; id++) {
+    word = sprintf("%08x%08x%04x", rand() * 2^31, rand() * 2^31, rand() * 2^16); text = word word
+    printf "%d\t%d\t0\t%s\n", id, 1 + id * 7919 % 1000000, text text text text text text text } }' >"$work/rows"
+  sql "$1" -c 'CREATE TABLE parcels (id int PRIMARY KEY, next_leg int NOT NULL, version bigint NOT NULL,
+    manifest text NOT NULL) WITH (fillfactor = 85)'
+  local started=$EPOCHREALTIME
+  sql "$1" -c 'COPY parcels FROM STDIN' <"$work/rows"
+  awk "BEGIN { printf \"$1 COPY of 1,000,000 rows: %.1f s\n\", $EPOCHREALTIME - $started }"
+  sql "$1" -c 'VACUUM ANALYZE parcels'
+}

@@ -1,0 +1,1 @@
+INSERT INTO shop_events (order_id, kind) VALUES (:id, 'scanned') RETURNING id;
