@@ -1,4 +1,7 @@
-"""usage: points.py URL read|update CLIENTS SECONDS. Prints the statements a second that psycopg ran, after a second's warm-up."""
+"""usage: points.py URL read|update CLIENTS SECONDS
+
+Prints the statements a second that psycopg ran, after a second's warm-up.
+"""
 
 import random
 import sys
