@@ -283,3 +283,9 @@ A model that had not written them read these. It found that the first could have
 |---|---|---|---|
 | `size/exceptions.txt` | `claim of an idle group` has always asked every node for the time, which 72 other requests hid: it took 72 on 6 nodes and 126 on 60. It now takes 20 and 95 | It is listed under `small_statement_asks_every_node` | No count rose. The form must now grow with the nodes, until that issue is fixed, and still may not with the tablets |
 | `generated/paths.py`, `generated/statements.py` | Nothing | Half of the runs that go as planned force a hand-over from the express lane, by dice of their own. `update_even` shares its model with an update by a unique value | As strict: no statement or check changed |
+
+## A lone write that uses a token
+
+| Test | What was wrong | Change | Verdict |
+|---|---|---|---|
+| `generated/stories.py` | No story sent a write that uses a token outside a block | Half of the borrowers begin with one | Stricter: the model checks it as it does the others |

@@ -195,6 +195,42 @@ def test_one_statement_uses_a_token(write, rows, fast_paths, db, table):
     assert db.execute(f"SELECT n FROM {table}").fetchall() == rows
 
 
+@pytest.mark.parametrize("fast_paths", ["on", "off"])
+def test_a_lone_write_has_every_check_of_its_token(fast_paths, url, db):
+    table = f"crates_{uuid.uuid4().hex}"
+    db.execute(f"CREATE TABLE {table} (id int PRIMARY KEY, n int CHECK (n < 9), label text)")
+    db.execute(f"INSERT INTO {table} SELECT g, 0, repeat('x', (g / 6) * 2000000) FROM generate_series(1, 6) g")
+    db.execute(f"SET leasegrid.fast_paths = {fast_paths}")
+
+    def acquire(keys, call="lease_acquire", terms=""):
+        return db.execute(f"SELECT {call}('{table}', {keys}, ttl => '1h', attach => false{terms})").fetchone()[0]
+
+    def add(named, token, row, amount=1, by=db):
+        sql = f"""WITH held AS (SELECT lease_use('{table}', %s, %s))
+            UPDATE {table} SET n = n + %s, label = upper(label) FROM held WHERE id = %s RETURNING n"""
+        return by.execute(sql, [named, token, amount, row]).fetchall()
+
+    one, shared, large, missing = acquire(1), acquire(2, terms=", mode => 'shared'"), acquire(6), acquire(7)
+    several = acquire("3, 5", "lease_acquire_range")
+    assert add(1, one, 1) == add(1, one, 5) == add(3, several, 4) == add(6, large, 6) == [(1,)]
+    assert add(7, missing, 7) == add(1, one, None) == []
+    assert state_of(add, 1, one, 1, 10) == "23514"
+    assert state_of(add, 2, shared, 2) == "55000"
+    assert state_of(add, 1, large, 1) == state_of(add, 5, one, 5) == "55L01"
+
+    with psycopg.connect(url) as earlier:
+        earlier.execute(f"SELECT lease_use('{table}', 1, %s)", [one])
+        earlier.execute(f"UPDATE {table} SET n = 8 WHERE id = 1")
+        assert add(1, one, 1) == [(2,)]
+        assert state_of(earlier.commit) == "55L01"
+
+    db.execute(f"CREATE USER {table} PASSWORD 'p'; GRANT ALL ON {table} TO {table}")
+    with psycopg.connect(url, user=table, password="p", autocommit=True) as stranger:
+        assert state_of(add, 1, one, 1, by=stranger) == "42501"
+    assert db.execute("SELECT lease_renew()").fetchone() == (0,)
+    assert db.execute(f"SELECT array_agg(n ORDER BY id) FROM {table}").fetchone() == ([2, 0, 0, 1, 1, 1],)
+
+
 @pytest.mark.parametrize("level", ["READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"])
 def test_a_statement_with_two_writes_does_not_wait_for_its_own_token(level, db, table):
     db.execute(f"CREATE TABLE {table}_log (id int PRIMARY KEY, n int); INSERT INTO {table}_log VALUES (1, 0)")

@@ -223,6 +223,26 @@ impl Scales {
         .await
     }
 
+    /// Also a median.
+    async fn requests_of_a_leased_write(&mut self) -> u64 {
+        self.patiently(async |Scales { client, gateway, .. }| {
+            let acquire = "SELECT lease_acquire('events', 1, ttl => '1h', attach => false, request_id => 'cliffs')";
+            let token: i64 = client.run(acquire).await?.only_row()?.get(0)?;
+            let write = format!(
+                "WITH held AS (SELECT lease_use('events', 1, {token})) UPDATE events SET twin = 0 FROM held WHERE id = 1"
+            );
+            let mut counts = [0; 21];
+            for count in &mut counts {
+                let before = gateway.meters.owner_requests.get();
+                assert_eq!(client.run(&write).await?.affected(), 1);
+                *count = gateway.meters.owner_requests.get() - before;
+            }
+            counts.sort_unstable();
+            Ok(counts[counts.len() / 2])
+        })
+        .await
+    }
+
     fn check(&mut self, query: &str, what: &str, count: u64, limit: u64) {
         let line = format!("{count} {what}, of at most {limit}: {query}");
         println!("{line}");
@@ -282,6 +302,8 @@ impl Scales {
             let requests = self.requests_of(&pipeline, rows).await;
             self.check(pipeline[0], "requests in its pipeline", requests, 2);
         }
+        let requests = self.requests_of_a_leased_write().await;
+        self.check("a write that uses a token", "requests", requests, 2);
         self.faults
     }
 }

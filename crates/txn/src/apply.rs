@@ -63,6 +63,18 @@ impl Session {
         Ok(applied)
     }
 
+    /// For a transaction that has only borrowed a lease. If [`Session::apply`] to `key` would check all of that lease, the
+    /// transaction's end no longer does: it could fail after the write is saved.
+    pub fn leave_lease_to_owner(&mut self, table: TableId, key: &Key) -> bool {
+        let is_checked = self.leases.count() == 1
+            && self.leases.are_plain()
+            && self.leases.at(table, key).is_some_and(|lease| lease.mode == Mode::Exclusive);
+        if is_checked {
+            (self.txn.tables, self.txn.leased_requests) = Default::default();
+        }
+        is_checked
+    }
+
     /// Whether releasing `token`, or else all attached leases, would end just a lease of this one key.
     pub fn would_release_only(&self, table: TableId, key: &Key, token: Option<Token>) -> bool {
         let is_named = |own| token.map_or(self.leases.count() == 1, |token| token == own);

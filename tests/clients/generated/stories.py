@@ -357,6 +357,8 @@ class Author:
             yield [self.acquire(self.key(), attach=False)]
         name, key = self.known_lease()
         use = say.use if len(self.rehearsal.steps) % 3 else say.use_and_update
+        if len(self.rehearsal.steps) % 2:
+            yield [say.use_and_update(name, key)]
         yield [self.begin(), use(name, key)] if self.chance(0.8) else [say.acquire_again(name, key)]
         yield from self.work(lambda: self.pick(say.select(key), self.write(key)))
         yield from [[say.release(name, key)]] * self.chance(0.3)

@@ -68,6 +68,14 @@ impl Executor<'_> {
             _ if self.may_run_by_unique(planning) => {
                 Box::pin(self.run_by_unique(&planning.program, arguments, watch)).await?
             }
+            _ if let Some(using) = &planning.program.using
+                && self.may_leave_to_owner(planning)
+                && self.session.transaction.level.is_read_committed()
+                && self.session.txn.is_ordinary()
+                && !self.session.txn.holds_leases() =>
+            {
+                Box::pin(self.run_using(&planning.program, using, arguments, watch)).await?
+            }
             _ if planning.program.fires_triggers => {
                 // Their statements come after its own, so it takes none of the short cuts that count on its being alone.
                 let is_alone = std::mem::take(&mut self.attempt.alone);

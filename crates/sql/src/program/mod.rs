@@ -17,6 +17,7 @@ mod recheck;
 mod release;
 mod shown;
 mod unique;
+mod using;
 mod write;
 
 use std::sync::Arc;
@@ -37,6 +38,7 @@ pub use point::Point;
 use release::Releasing;
 pub use shown::{ReturnedKeys, Shown};
 pub use unique::ByUnique;
+pub use using::Using;
 
 use crate::call;
 
@@ -44,6 +46,7 @@ pub struct Program {
     /// A shorter way to run the whole program, if it has one.
     pub point: Option<Point>,
     pub releasing: Option<Box<Releasing>>,
+    pub using: Option<Box<Using>>,
     /// These run first, in order.
     pub stages: Vec<Stage>,
     /// How many of them belong to the writes in its `WITH`.
@@ -256,6 +259,7 @@ impl Program {
             param_domains,
             ..
         } = bound;
+        let bare = Using::without_join(&root, &shared).filter(|_| firsts.is_empty() && writes.is_empty());
         let divide::Division { staged, writes_ahead, turns } =
             divide::divide(&mut root, &mut shared, &firsts, &writes, params.len())?;
         // The engine needs to know only the columns of what the session gives it.
@@ -273,6 +277,8 @@ impl Program {
             body.offer_to_owner();
         }
         let mut program = Program::of(stages, body, firsts.len());
+        program.using =
+            bare.and_then(|bare| Using::of(&program.stages, bare, &layer, columns.is_some())).map(Box::new);
         program.shown = shown::read_before_grants(&shown, &Vec::from_iter(program.bodies()));
         let written = || program.bodies().filter_map(Body::writing);
         sources.retain(|source| written().all(|writing| writing.stored.table.id != source.id));
@@ -302,6 +308,7 @@ impl Program {
         Program {
             point,
             releasing,
+            using: None,
             stages,
             body,
             dry_run: None,

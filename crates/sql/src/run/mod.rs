@@ -31,6 +31,7 @@ mod strength;
 mod sweep;
 mod trial;
 mod unique;
+mod using;
 mod walk;
 mod winnow;
 mod write;

@@ -174,33 +174,40 @@ impl Executor<'_> {
         interrupt: impl Future<Output = Error>,
     ) -> Result<Output> {
         let mut interrupt = std::pin::pin!(interrupt);
-        let (stored, plan, command, returns, key, proposed) = match (
-            program.releasing.as_ref().map(|own| &own.point).or(program.point.as_ref()),
-            &program.body,
-        ) {
-            (Some(&Point::Change { ref lookup, ref plan, command, returns }), _) => {
-                let Some(key) = lookup.access.key(&arguments.over(&[]))? else {
-                    return Ok(written(command, returns, None));
-                };
-                (&lookup.stored, plan, command, returns, key, None)
-            }
-            (_, Body::Insert(insert)) if let Some(plan) = &insert.writing.at_owner => {
-                let mut values = stable_values(&insert.rows[0], arguments)?;
-                let complete = async {
-                    self.hear_before_row_ids(&insert.writing.stored).await?;
-                    self.complete(&mut values, &insert.rows[0], arguments.over(&[]), 1).await
-                };
-                tokio::select! {
-                    biased;
-                    done = complete => done?,
-                    cause = &mut interrupt => return Err(cause),
-                };
-                let (key, row) = (insert.writing.stored.layout.key_of(&values), Row::encode(&values));
-                write::check_size(&key, &row)?;
-                (&insert.writing.stored, plan, "INSERT 0", insert.writing.returning.is_some(), key, Some(row))
-            }
-            _ => return Err(Error::internal("this statement cannot run at an owner")),
-        };
+        let releasing = program.releasing.as_ref().map(|own| &own.point);
+        let using = program.using.as_ref().map(|own| &own.write);
+        let (stored, plan, command, returns, key, proposed) =
+            match (releasing.or(using).or(program.point.as_ref()), &program.body) {
+                (Some(&Point::Change { ref lookup, ref plan, command, returns }), _) => {
+                    let Some(key) = lookup.access.key(&arguments.over(&[]))? else {
+                        return Ok(written(command, returns, None));
+                    };
+                    (&lookup.stored, plan, command, returns, key, None)
+                }
+                (_, Body::Insert(insert)) if let Some(plan) = &insert.writing.at_owner => {
+                    let mut values = stable_values(&insert.rows[0], arguments)?;
+                    let complete = async {
+                        self.hear_before_row_ids(&insert.writing.stored).await?;
+                        self.complete(&mut values, &insert.rows[0], arguments.over(&[]), 1).await
+                    };
+                    tokio::select! {
+                        biased;
+                        done = complete => done?,
+                        cause = &mut interrupt => return Err(cause),
+                    };
+                    let (key, row) = (insert.writing.stored.layout.key_of(&values), Row::encode(&values));
+                    write::check_size(&key, &row)?;
+                    (
+                        &insert.writing.stored,
+                        plan,
+                        "INSERT 0",
+                        insert.writing.returning.is_some(),
+                        key,
+                        Some(row),
+                    )
+                }
+                _ => return Err(Error::internal("this statement cannot run at an owner")),
+            };
         // The row to insert is whole, so the owner needs the parameters only for what it computes.
         let needs_params = proposed.is_none()
             || returns
