@@ -275,17 +275,17 @@ A model that had not written them read these. It found that the first could have
 | `test_triggers.py`, stored arguments | It expected a wrong value of `TG_ARGV` | Sixteen bodies that would lose its bound must be refused | Stricter |
 | `test_generated_definitions.py` | It excused a refusal of `REINDEX` or `REFRESH` to one who is not the owner | The excuse is gone | Stricter |
 | `generated/statements.py`, acquires | Nothing | Some leave out `attach`, and a repeated one always says it | The same steps for each seed, and the same answers |
-| The simulator's `errors` checker | In 1 of 300 `slow-node` seeds a row's list of writes outgrew an owner's answer. The simulator's client got `40L09`, which SQL never shows | That state passes for a row whose list has over 8,000 bytes. The write must still never appear | |
+| The simulator's `errors` checker | In 1 of 300 `slow-node` seeds a row's list of writes outgrew an owner's answer. The simulator's client got `40L09`, which SQL never shows | That state passes for a row whose list has over 8,000 bytes. The write must still never appear | As strict about data: the `durability` checker takes that error for a refusal. About errors it is looser only for a row whose list ends that long, also before it has grown. A padded row that is declined sooner still fails |
 
 ## Reads by index
 
 | Test | What was wrong | Change | Verdict |
 |---|---|---|---|
-| `size/exceptions.txt` | `claim of an idle group` has always asked every node for the time, which 72 other requests hid: it took 72 on 6 nodes and 126 on 60. It now takes 20 and 95 | It is listed under `small_statement_asks_every_node` | No count rose. The form must now grow with the nodes, until that issue is fixed, and still may not with the tablets |
+| `size/exceptions.txt` | `claim of an idle group` has always asked every node for the time, which 72 other requests hid: it took 72 on 6 nodes and 126 on 60. It now takes 20 and 95 | It is listed under `small_statement_asks_every_node` | Looser for this form, whose growth with the nodes has no upper bound until that issue is fixed. Both counts fell, though their gap grew from 54 to 75. It still may not grow with the tablets |
 | `generated/paths.py`, `generated/statements.py` | Nothing | Half of the runs that go as planned force a hand-over from the express lane, by dice of their own. `update_even` shares its model with an update by a unique value | As strict: no statement or check changed |
 
 ## A lone write that uses a token
 
 | Test | What was wrong | Change | Verdict |
 |---|---|---|---|
-| `generated/stories.py` | No story sent a write that uses a token outside a block | Half of the borrowers begin with one | Stricter: the model checks it as it does the others |
+| `generated/stories.py` | No story sent a write that uses a token outside a block | Half of the borrowers begin with one | Stricter: the model checks it as it does the others. The extra step changes the rest of those seeds' stories |
