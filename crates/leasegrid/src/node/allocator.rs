@@ -4,6 +4,8 @@
 //! those may keep it for 100 ms. So the *lowered* threads have arenas of their own, and neither kind of thread frees a
 //! block of the other kind. Such a *stray* goes on a list that needs no lock, for a thread that nobody waits for.
 
+mod stash;
+
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ffi::{CStr, CString, c_uint, c_void};
@@ -16,6 +18,8 @@ use std::time::Duration;
 
 use tikv_jemalloc_sys::{MALLOCX_TCACHE_NONE, dallocx, extent_hooks_t, mallctl};
 use tikv_jemallocator::Jemalloc;
+
+use self::stash::{Size, Stash};
 
 /// Lowered threads' arenas take address space in these, and never give it back.
 const REGION_BYTES: usize = 2 << 20;
@@ -35,41 +39,60 @@ static LOWERED_REGIONS: [AtomicU64; (1 << 48) / REGION_BYTES / 64] = [const { At
 /// Each stray begins with the address of the next.
 static STRAYS: AtomicPtr<u8> = AtomicPtr::new(null_mut());
 static COLLECTOR: OnceLock<Thread> = OnceLock::new();
+/// Lowered threads take these in turn.
+static STASHES: [Stash; 64] = [const { Stash::new() }; _];
 
 thread_local! {
-    static IS_LOWERED: Cell<bool> = const { Cell::new(false) };
+    /// Only a lowered thread has one.
+    static STASH: Cell<Option<&'static Stash>> = const { Cell::new(None) };
 }
 
 pub struct Allocator;
 
-// SAFETY: jemalloc does the work, and a stray is only freed later than it might be.
+// SAFETY: jemalloc does the work, and a stray is only freed later than it might be. A lowered thread rounds a layout in
+// the same way whenever it names one, and only such a thread names one for the blocks of its kind.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        let stashed = stash_for(layout).and_then(|(stash, size)| stash.take(size));
         // SAFETY: the caller's promises are the same.
-        unsafe { Jemalloc.alloc(layout) }
+        stashed.unwrap_or_else(|| unsafe { Jemalloc.alloc(rounded(layout)) })
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: as above.
-        unsafe { Jemalloc.alloc_zeroed(layout) }
+        unsafe {
+            let stashed = stash_for(layout).and_then(|(stash, size)| stash.take(size));
+            let zeroed = stashed.inspect(|block| block.write_bytes(0, layout.size()));
+            zeroed.unwrap_or_else(|| Jemalloc.alloc_zeroed(rounded(layout)))
+        }
     }
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         // SAFETY: as above.
-        unsafe { if is_stray(block) { leave(block) } else { Jemalloc.dealloc(block, layout) } }
+        unsafe {
+            if is_stray(block) {
+                leave(block)
+            } else if !stash_for(layout).is_some_and(|(stash, size)| stash.put(block, size)) {
+                Jemalloc.dealloc(block, rounded(layout))
+            }
+        }
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         // SAFETY: as above, and both blocks have room for what is copied.
         unsafe {
-            if size.max(layout.size()) > SLAB_BYTES && !is_stray(block) {
-                return Jemalloc.realloc(block, layout, size);
+            let wanted = Layout::from_size_align_unchecked(size, layout.align());
+            match [layout, wanted].map(stash_for) {
+                _ if size.max(layout.size()) <= SLAB_BYTES || is_stray(block) => {}
+                [None, None] => return Jemalloc.realloc(block, layout, size),
+                [Some((_, old)), Some((_, new))] if old == new => return block,
+                _ => {}
             }
-            let moved = Jemalloc.alloc(Layout::from_size_align_unchecked(size, layout.align()));
+            let moved = self.alloc(wanted);
             if !moved.is_null() {
                 moved.copy_from_nonoverlapping(block, size.min(layout.size()));
                 self.dealloc(block, layout);
@@ -87,6 +110,22 @@ pub fn keep_priorities_apart() -> std::io::Result<()> {
     Ok(())
 }
 
+/// Frees what the lowered threads keep for their next batches.
+pub fn empty_stashes() {
+    // SAFETY: whoever takes a block from a stash owns it.
+    STASHES.iter().flat_map(Stash::drain).for_each(|block| unsafe { leave(block) });
+}
+
+#[inline]
+fn stash_for(layout: Layout) -> Option<(&'static Stash, Size)> {
+    Size::of(layout).and_then(|size| Some((STASH.get()?, size)))
+}
+
+#[inline]
+fn rounded(layout: Layout) -> Layout {
+    stash_for(layout).map_or(layout, |(_, size)| size.layout())
+}
+
 #[inline]
 fn region_of(address: usize) -> (&'static AtomicU64, u64) {
     let region = address / REGION_BYTES;
@@ -97,7 +136,7 @@ fn region_of(address: usize) -> (&'static AtomicU64, u64) {
 #[inline]
 fn is_stray(block: *mut u8) -> bool {
     let (word, bit) = region_of(block.addr());
-    (word.load(Relaxed) & bit != 0) != IS_LOWERED.get()
+    (word.load(Relaxed) & bit != 0) != STASH.get().is_some()
 }
 
 /// # Safety
@@ -136,6 +175,7 @@ fn use_lowered_arena() {
     static TURN: AtomicUsize = AtomicUsize::new(0);
     static HOOKS: LazyLock<extent_hooks_t> =
         LazyLock::new(|| extent_hooks_t { alloc: Some(map_regions), dalloc: None, ..*usual_hooks() });
+    let turn = TURN.fetch_add(1, Relaxed);
     // SAFETY: these are the types that jemalloc's manual gives, and the hooks last for good.
     unsafe {
         let create = || {
@@ -144,13 +184,10 @@ fn use_lowered_arena() {
             control::<isize, isize>(&decay, Some(KEPT_MS));
             arena
         };
-        control::<c_uint, c_uint>(
-            c"thread.arena",
-            Some(*CREATED[TURN.fetch_add(1, Relaxed) % ARENAS].get_or_init(create)),
-        );
+        control::<c_uint, c_uint>(c"thread.arena", Some(*CREATED[turn % ARENAS].get_or_init(create)));
         mallctl(c"thread.tcache.flush".as_ptr(), null_mut(), null_mut(), null_mut(), 0);
     }
-    IS_LOWERED.set(true);
+    STASH.set(Some(&STASHES[turn % STASHES.len()]));
 }
 
 fn usual_hooks() -> &'static extent_hooks_t {
@@ -228,6 +265,28 @@ mod tests {
             grow(theirs);
             lowered(move || grow(own));
         }
+    }
+
+    #[test]
+    fn blocks_keep_their_bytes_through_every_size_and_come_zeroed_from_a_stash() {
+        lowered(|| {
+            let (mut rng, mut blocks) = (fastrand::Rng::with_seed(1), vec![Vec::<u8>::new(); 16]);
+            for step in 0..2000 {
+                let (nth, bits) = (rng.usize(..blocks.len()), rng.u32(13..22));
+                let (block, size) = (&mut blocks[nth], rng.usize(1..1 << bits));
+                assert!(*block == vec![nth as u8 + 1; block.len()]);
+                if rng.bool() {
+                    *block = vec![0; size];
+                    assert!(!block.contains(&(nth as u8 + 1)) && block.iter().all(|&byte| byte == 0));
+                    block.clear();
+                }
+                block.resize(size, nth as u8 + 1);
+                block.shrink_to_fit();
+                if step % 100 == 0 {
+                    empty_stashes();
+                }
+            }
+        });
     }
 
     #[test]
