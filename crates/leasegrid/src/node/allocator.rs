@@ -8,11 +8,12 @@ mod stash;
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::ffi::{CStr, CString, c_uint, c_void};
 use std::ptr::null_mut;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicPtr, AtomicU64, AtomicUsize};
-use std::sync::{LazyLock, OnceLock};
+use std::sync::{LazyLock, Mutex, OnceLock};
 use std::thread::Thread;
 use std::time::Duration;
 
@@ -23,8 +24,11 @@ use self::stash::{Size, Stash};
 
 /// Lowered threads' arenas take address space in these, and never give it back.
 const REGION_BYTES: usize = 2 << 20;
-/// Lowered threads take these in turn.
-const ARENAS: usize = 64;
+/// So many threads of a pool share an arena. Work falls unevenly on them, so with one each, every arena would grow
+/// to hold the worst that its thread has met, and take those pages afresh.
+const SHARERS: usize = 8;
+/// A pool's threads take these in turn.
+const ARENAS: usize = 16;
 /// Over this time a lowered arena gives its freed memory back, unless the node is short of it. A query's tables land on
 /// other threads each time, so with the usual 10 s, queries that ran back to back took half their pages afresh.
 const KEPT_MS: isize = 60_000;
@@ -171,11 +175,16 @@ fn collect_strays() {
 }
 
 fn use_lowered_arena() {
-    static CREATED: [OnceLock<c_uint>; ARENAS] = [const { OnceLock::new() }; _];
+    /// By a pool's name: how many threads it has started, and its arenas. Pools differ in priority, so they share none.
+    static POOLS: Mutex<BTreeMap<String, (usize, [Option<c_uint>; ARENAS])>> = Mutex::new(BTreeMap::new());
     static TURN: AtomicUsize = AtomicUsize::new(0);
     static HOOKS: LazyLock<extent_hooks_t> =
         LazyLock::new(|| extent_hooks_t { alloc: Some(map_regions), dalloc: None, ..*usual_hooks() });
-    let turn = TURN.fetch_add(1, Relaxed);
+    let (turn, mut pools) = (TURN.fetch_add(1, Relaxed), POOLS.lock().expect("nothing panics with it"));
+    let (started, arenas) =
+        pools.entry(std::thread::current().name().unwrap_or_default().into()).or_default();
+    let arena = &mut arenas[*started / SHARERS % ARENAS];
+    *started += 1;
     // SAFETY: these are the types that jemalloc's manual gives, and the hooks last for good.
     unsafe {
         let create = || {
@@ -184,7 +193,7 @@ fn use_lowered_arena() {
             control::<isize, isize>(&decay, Some(KEPT_MS));
             arena
         };
-        control::<c_uint, c_uint>(c"thread.arena", Some(*CREATED[turn % ARENAS].get_or_init(create)));
+        control::<c_uint, c_uint>(c"thread.arena", Some(*arena.get_or_insert_with(create)));
         mallctl(c"thread.tcache.flush".as_ptr(), null_mut(), null_mut(), null_mut(), 0);
     }
     STASH.set(Some(&STASHES[turn % STASHES.len()]));
