@@ -71,8 +71,12 @@ pub fn scan(
             let may_replan = part.is_whole() && replans < MAX_REPLANS;
             let again = Replan { site: SiteId { index: 0, ..site.id }, table, range: part.range.clone() };
             let mut batches = site.engine.storage.scan_coded(part, options.clone());
-            // A part fetches all that it needs before its first batch.
+            // A part fetches all that it needs before its first rows.
             let mut next = batches.try_next().await;
+            if let Ok(Some(ready)) = &next && ready.num_rows() == 0 {
+                yield ready.clone();
+                next = batches.try_next().await;
+            }
             if may_replan && next.as_ref().is_err_and(|error| error.state == SqlState::SYSTEM_ERROR) {
                 let planned = site.engine.net.call(site.roster.nodes[0], Lane::Exchange, &again).await;
                 if let Ok(Ok(parts)) = planned {

@@ -8,12 +8,14 @@ pub mod packed;
 mod scatter;
 mod survey;
 
+use std::future::ready;
 use std::sync::Arc;
 
 use arrow::array::{BinaryArray, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{Field, Schema};
 use async_stream::try_stream;
 use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
 use lg_mux::Lane;
 use lg_segment::{Batch, ColumnBounds, Entry, File, Layer, Projection, Scan};
 use lg_types::{Error, HashMap, KeyRange, NodeId, Result, Timestamp, error};
@@ -229,14 +231,20 @@ impl Rows {
 
 /// What a part is made of.
 struct Layers<'a> {
-    /// Usually far the largest, so it is decoded only as it is used.
-    oldest: Option<Scan<'a>>,
+    oldest: Oldest<'a>,
     /// Oldest first.
     newer: Vec<Layer<'a>>,
     /// The keys of yet newer layers, whose rows other parts return.
     elsewhere: Vec<BinaryArray>,
     /// They must be merged, and so they have their keys.
     overlap: bool,
+}
+
+/// Usually far the largest layer, so it is decoded only as it is used.
+enum Oldest<'a> {
+    Read(Option<Scan<'a>>),
+    /// Read while the other layers are on their way, it would take fresh memory and leave the processor's cache.
+    AtHand(Projection<'a>),
 }
 
 impl Storage {
@@ -252,10 +260,11 @@ impl Storage {
         part: ScanPart,
         options: Arc<ScanOptions>,
     ) -> BoxStream<'static, Result<RecordBatch>> {
-        self.run_part(part, options, false)
+        self.run_part(part, options, false).try_filter(|batch| ready(batch.num_rows() > 0)).boxed()
     }
 
-    /// The same, but text that is stored in codes may come as a [`lg_columns::Coded`] column.
+    /// The same, but text that is stored in codes may come as a [`lg_columns::Coded`] column. And the first batch may be
+    /// empty, to tell a caller that opens parts ahead that this one has nothing more to wait for.
     pub fn scan_coded(
         self: &Arc<Self>,
         part: ScanPart,
@@ -274,6 +283,13 @@ impl Storage {
         let storage = self.clone();
         Box::pin(try_stream! {
             let Layers { oldest, newer, elsewhere, overlap } = storage.read_part(&part, &options, keeps_codes).await?;
+            let oldest = match oldest {
+                Oldest::Read(scan) => scan,
+                Oldest::AtHand(wanted) => {
+                    yield RecordBatch::new_empty(Schema::empty().into());
+                    Some(storage.open_file(&part, 0, wanted, keeps_codes).await?)
+                }
+            };
             if options.ordered && overlap {
                 let layers: Vec<_> = oldest.map(Scan::rest).transpose()?.into_iter().chain(newer).collect();
                 for merged in merge::ordered(&layers, false) {
@@ -323,13 +339,18 @@ impl Storage {
         let (shown, unshown) = part.sources.split_at(part.sources.len() - part.unshown);
         let keys_of =
             |source: &'a Source| self.segments.keys(&source.segment, source.position, &part.range, layout);
-        let stored = shown.iter().enumerate().map(|(nth, source)| {
+        let wanted = |nth: usize| {
             // A row that is passed over could not hide the older version of itself.
             let bounds =
                 if hides_older(nth) || nth + part.loaded >= files.len() { &[][..] } else { &options.bounds };
-            let wanted = Projection { layout, columns, keys: overlap, bounds };
-            self.segments.open_scan(&source.segment, source.position, &part.range, wanted, Lane::Exchange)
-        });
+            Projection { layout, columns, keys: overlap, bounds }
+        };
+        let has_oldest = part.loaded < shown.len();
+        let is_put_off = has_oldest
+            && (part.recent.is_some() || files.len() > 1)
+            && self.segments.is_at_hand(&shown[0].segment, shown[0].position);
+        let stored = (usize::from(is_put_off)..shown.len())
+            .map(|nth| self.open_file(part, nth, wanted(nth), keeps_codes));
         // The large, local file comes last, so that the other requests are under way while it is read.
         let stored = futures::future::try_join_all(stored.rev());
         let recent = async {
@@ -339,8 +360,9 @@ impl Storage {
         let elsewhere = futures::future::try_join_all(unshown.iter().map(keys_of));
         let (recent, mut elsewhere, mut stored) =
             futures::future::try_join3(recent, elsewhere, stored).await?;
-        stored.iter_mut().for_each(|scan| scan.keeps_codes = keeps_codes);
-        let (oldest, mut newer) = (stored.pop_if(|_| part.loaded < part.sources.len()), Vec::new());
+        let oldest =
+            if is_put_off { Oldest::AtHand(wanted(0)) } else { Oldest::Read(stored.pop_if(|_| has_oldest)) };
+        let mut newer = Vec::new();
         for scan in stored.into_iter().rev() {
             newer.push(scan.rest()?);
         }
@@ -353,6 +375,20 @@ impl Storage {
             newer.push(Layer::of_entries(layout, columns, overlay.into()));
         }
         Ok(Layers { oldest, newer, elsewhere, overlap })
+    }
+
+    async fn open_file<'a>(
+        &self,
+        part: &'a ScanPart,
+        nth: usize,
+        wanted: Projection<'a>,
+        keeps_codes: bool,
+    ) -> Result<Scan<'a>> {
+        let Source { segment, position, .. } = &part.sources[nth];
+        let mut scan =
+            self.segments.open_scan(segment, *position, &part.range, wanted, Lane::Exchange).await?;
+        scan.keeps_codes = keeps_codes;
+        Ok(scan)
     }
 
     pub(crate) async fn recent(&self, owner: NodeId, recent: &Recent) -> Result<Vec<Entry>> {

@@ -1,6 +1,7 @@
 //! Scanning one file: its pages are read at once, and decoded a few blocks at a time, so that the rows
 //! are still in the processor's cache when they are used.
 
+use std::slice::from_ref;
 use std::sync::Arc;
 
 use arrow::array::{Array, AsArray, BinaryArray, BooleanArray};
@@ -78,6 +79,13 @@ impl Segments {
         let keys = self.scan(segment, position, range, wanted, Lane::Exchange).await?.keys;
         self.scan_keys.insert(name, Keys(keys.clone()));
         Ok(keys)
+    }
+
+    /// Whether a file is this node's own, and by one byte of it seems to be in the page cache.
+    pub fn is_at_hand(&self, segment: &Segment, position: usize) -> bool {
+        let middle = segment.bodies[position].range().end / 2;
+        segment.stores[position] == self.host.node
+            && self.store.read_cached(segment.shard(position), from_ref(&(middle..middle + 1))).is_some()
     }
 
     /// A file's rows in `range`. It blocks and computes, so poll it off the core thread.

@@ -361,7 +361,7 @@ impl Store {
         self.read_cached(shard, ranges)
     }
 
-    fn read_cached(&self, shard: ShardRef, ranges: &[Range<u64>]) -> Option<Bytes> {
+    pub fn read_cached(&self, shard: ShardRef, ranges: &[Range<u64>]) -> Option<Bytes> {
         self.disk.read_ranges_cached(&self.files.load().get(&shard)?.name, ranges).map(Bytes::from)
     }
 

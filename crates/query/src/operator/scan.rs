@@ -86,6 +86,9 @@ pub fn scan(worker: &Worker, scan: &Scan, plan: &Plan) -> Result<Batches> {
         loop {
             while let Some(mut batches) = opener.next(&mut parts).await {
                 while let Some(batch) = batches.try_next().await? {
+                    if batch.num_rows() == 0 {
+                        continue;
+                    }
                     yield sifters.iter_mut().try_fold(Batch::from(batch), |batch, sifter| sifter.sift(batch, &site.eval))?;
                 }
             }
@@ -99,7 +102,7 @@ pub fn scan(worker: &Worker, scan: &Scan, plan: &Plan) -> Result<Batches> {
 
 type Stored = BoxStream<'static, Result<RecordBatch>>;
 
-/// Hands out parts whose first batch is ready.
+/// Hands out parts that have nothing more to wait for.
 struct Opener {
     site: Arc<Site>,
     table: usize,
