@@ -26,9 +26,11 @@ pub fn watch(limits: Limits) -> std::io::Result<()> {
         // `least` is since it last gave memory back.
         let (mut last, mut least) = (0, 0);
         loop {
-            super::allocator::empty_stashes();
             let mut bytes = resident_bytes(&sizes).unwrap_or(last);
             let is_quiet = bytes.abs_diff(last) < QUIET_BYTES;
+            if is_quiet || bytes > limits.clients {
+                super::allocator::empty_stashes();
+            }
             // Each thread keeps what it has freed for some seconds, so statements that take turns would add up.
             if bytes > limits.clients && bytes > least + limits.clients / 8 {
                 give_back();
