@@ -202,7 +202,7 @@ impl Joiner {
                 let mut left_matched = vec![false; if wants_left { left.rows } else { 0 }];
                 let (mut candidates, mut partners) = (self.pairs(right, &left)?, Vec::<usize>::new());
                 let limit = (BATCH_BYTES / (left.copied_row_bytes() + table.row_bytes)).clamp(1, BATCH_ROWS);
-                while let Some(pairs) = self.next_pairs(&mut candidates, limit)? {
+                while let Some(pairs) = self.next_pairs(&mut candidates, limit, table)? {
                     if !shows[0] {
                         wasted += pairs[1].values().iter().filter(|&&row| right_matched[row as usize]).count();
                     }
@@ -250,13 +250,19 @@ impl Joiner {
         }
     }
 
-    fn next_pairs(&self, candidates: &mut Pairs, limit: usize) -> Result<Option<[UInt32Array; 2]>> {
+    fn next_pairs(
+        &self,
+        candidates: &mut Pairs,
+        limit: usize,
+        table: &Table,
+    ) -> Result<Option<[UInt32Array; 2]>> {
         let shows = self.kind.shows();
         match candidates {
             Pairs::ByRange(walk) => Ok(walk.next(limit)),
             Pairs::ByKey(probe) => {
-                // Rows that were dealt among workers have no order to keep.
-                let round = (self.shares > 1 && shows == [true, true]).then(|| probe.next_for_all(limit));
+                // Rows that were dealt among workers have no order to keep. A round copies only the right rows.
+                let most = (BATCH_BYTES / table.row_bytes).min(BATCH_ROWS);
+                let round = (self.shares > 1 && shows == [true, true]).then(|| probe.next_for_all(most));
                 match round.flatten() {
                     None => probe.next(limit, !shows[1] && self.condition.is_none()),
                     pairs => Ok(pairs),

@@ -18,8 +18,8 @@ use crate::sample::SAMPLED_PARTS;
 
 /// One worker of 64 should have 1.6% of the rows, so a key with this share triples its work.
 const HOT_SHARE: f64 = 0.03;
-/// A longer stretch of keys would be cut by the scan's batches anyway.
-const MAX_GRAIN: u32 = 12;
+/// A stretch of keys spans a few of a scan's batches, so that most of those travel uncut.
+const MAX_GRAIN: u32 = 14;
 /// Fewer stretches would not spread evenly over 64 workers.
 const LEAST_STRETCHES: f64 = 512.0;
 /// Fewer rows of a sample say too little.
