@@ -166,11 +166,7 @@ fn choose<'v>(
     };
     let chosen = arms.rev().try_fold(usual(otherwise)?, |later, arm| {
         let (holds, result) = arm?;
-        match (usual(result)?, holds.true_count()) {
-            (_, 0) if !later.constant => Some(later),
-            (result, count) if count == rows && !result.constant => Some(result),
-            (result, _) => Some(Vector { array: zip(&holds, &result, &later).ok()?, constant: false }),
-        }
+        Some(Vector { array: zip(&holds, &usual(result)?, &later).ok()?, constant: false })
     });
     chosen?.full(rows).ok()
 }

@@ -225,10 +225,7 @@ impl Joiner {
                     }
                 }
                 if wants_left {
-                    // In an outer join each row usually has a partner.
-                    if !shows[1] || left_matched.contains(&false) {
-                        yield self.alone(0, &left, &left_matched)?;
-                    }
+                    yield self.alone(0, &left, &left_matched)?;
                 } else if unfinished.is_some() {
                     let matched = BooleanArray::from(std::mem::take(&mut right_matched));
                     if self.kind == JoinKind::RightSemi {
