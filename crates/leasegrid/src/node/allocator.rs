@@ -175,8 +175,10 @@ fn collect_strays() {
 }
 
 fn use_lowered_arena() {
-    /// By a pool's name: how many threads it has started, and its arenas. Pools differ in priority, so they share none.
-    static POOLS: Mutex<BTreeMap<String, (usize, [Option<c_uint>; ARENAS])>> = Mutex::new(BTreeMap::new());
+    /// How many threads it has started, and its arenas.
+    type Pool = (usize, [Option<c_uint>; ARENAS]);
+    /// By name. Pools differ in priority, so they share no arena.
+    static POOLS: Mutex<BTreeMap<String, Pool>> = Mutex::new(BTreeMap::new());
     static TURN: AtomicUsize = AtomicUsize::new(0);
     static HOOKS: LazyLock<extent_hooks_t> =
         LazyLock::new(|| extent_hooks_t { alloc: Some(map_regions), dalloc: None, ..*usual_hooks() });
