@@ -28,7 +28,7 @@ These entries overrule each other in places. This is what stands.
 | Rounds of syncs | One, for a record that each store gets whole | [one-round](one-round.md), [the-logs-cpu](the-logs-cpu.md) |
 | Records and journal writes | Events share a record until it leaves, and a busy store gathers | [journal-commits](journal-commits.md), [spares-against-waiting](spares-against-waiting.md), [authority](authority.md), [a-record-a-turn](a-record-a-turn.md), [the-owner](the-owner.md) |
 | A statement on one key | A cached plan, which never enters the query engine | [point-statements](point-statements.md), [gateway](gateway.md), [one-key-path](one-key-path.md), [cheaper-calls](cheaper-calls.md), [one-driver](one-driver.md), [statement-frames](statement-frames.md), [express-lane](express-lane.md), [the-gateways-cost](the-gateways-cost.md), [paced-prefetch](paced-prefetch.md) |
-| Joins beside updates | Idle-class threads that yield; a shorter queue on the links and a ration of the core thread while a node serves; writers' bytes first | [query-threads](query-threads.md), [bulk-budget](bulk-budget.md), [threads](threads.md), [joins-beside-updates](joins-beside-updates.md), [full-links](full-links.md), [joins-and-the-core-thread](joins-and-the-core-thread.md), [join-cpu](join-cpu.md), [priority-inversion](priority-inversion.md), [what-joins-wait-for](what-joins-wait-for.md), [scans-of-written-tables](scans-of-written-tables.md), [one-busy-node](one-busy-node.md), [late-packets](late-packets.md), [long-runs](long-runs.md), [cpu-quotas](cpu-quotas.md) |
+| Joins beside updates | Idle-class threads that yield; a shorter queue on the links and a ration of the core thread while a node serves; writers' bytes first | [query-threads](query-threads.md), [bulk-budget](bulk-budget.md), [threads](threads.md), [joins-beside-updates](joins-beside-updates.md), [full-links](full-links.md), [joins-and-the-core-thread](joins-and-the-core-thread.md), [join-cpu](join-cpu.md), [a-cheaper-join](a-cheaper-join.md), [priority-inversion](priority-inversion.md), [what-joins-wait-for](what-joins-wait-for.md), [scans-of-written-tables](scans-of-written-tables.md), [one-busy-node](one-busy-node.md), [late-packets](late-packets.md), [long-runs](long-runs.md), [cpu-quotas](cpu-quotas.md) |
 | Why do joins not keep 70%? | The machine lacks the cores, of which nine go to sockets | [the-ceiling-of-joins](the-ceiling-of-joins.md) |
 | Hot ranges, cold rows and rushes | Ranges are cut ahead of rising keys, and cold rows are decoded on the core thread | [rising-keys](rising-keys.md), [sudden-load](sudden-load.md), [cold-lookups](cold-lookups.md), [two-reads](two-reads.md), [renewals-in-a-rush](renewals-in-a-rush.md), [overload](overload.md) |
 | Overload | Places follow the delay of probes, for each gateway and each owner; refusals are paced | [admission-by-delay](admission-by-delay.md), which replaces [overload](overload.md) |

@@ -278,3 +278,5 @@ At 50,000 a second everything but joins takes 26 of 32 cores, and joins would ne
 [The ceiling](the-ceiling-of-joins.md) has the profiles, and bounds the changes that were left at about two cores together.
 
 On a quiet host at 50,000, the median second's p99 is 49 to 58 ms. So the miss is in every second, and not only in a backlog. Single seconds reached 189 ms, and we did not trace them.
+
+A join's query threads then fell from 8.0 core-seconds to 6.8 beside 35,000 updates a second, on a quiet host ([a-cheaper-join](a-cheaper-join.md)). For 70% it would still need 5.5 cores, and at 50,000 it gets about two.
