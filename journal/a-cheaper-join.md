@@ -9,7 +9,7 @@ There [about two cores are left](the-ceiling-of-joins.md) for joins, so a join's
 
 | Finding | How we knew |
 |---|---|
-| Batches were small | A node searched 740 batches of 1,350 rows, and polled its tasks 2,400 times. Stretches of 4,096 keys cut each of a scan's batches in two, and a newer file's rows into frames of under a hundred |
+| Batches were small | A node searched 740 batches of 1,350 rows, and polled its tasks 2,400 times. Stretches of 4,096 keys cut each of a scan's batches in two, and must cut a newer file's sparse rows far finer |
 | The allocator took 7 to 9% | It charged 18,600 blocks a node. Our jemalloc caches nothing over 32 KiB for a thread, whatever `tcache_max` says, so [the earlier trial](join-cpu.md#codes-from-the-page-to-the-wire) of that may have changed nothing |
 | Page faults took up to 18% | The eighth join in a row still took 50,000. Resident memory was about the sum of all faults, so arenas were growing, and not being purged. Files that were read ahead took 40% of them, and built sides 31% |
 
@@ -35,7 +35,7 @@ The fourth change is that eight threads of a pool share an arena. It cannot be s
 
 ## Together
 
-`a3a542b4` took turns with a build that had these, the shortcuts for `CASE`, and [the changes to the update's path](the-core-threads-share.md), among them fewer codegen units. So not all of the difference is from the four.
+`a3a542b4` took turns with a build that had these, the shortcuts for `CASE`, and [changes to the update's path](the-core-threads-share.md), and fewer codegen units. So not all of the difference is from the four.
 No answer was wrong. The host was busy in the first run of each, and in the older build's second.
 
 | | Before | After |
