@@ -16,6 +16,8 @@ CONTENDED = 24
 KEPT = 4  # further keys, each leased by one client for as long as it can
 APPEND = "UPDATE {} SET marks = marks || %s WHERE id = %s RETURNING id"
 APPEND_AND_RELEASE = "UPDATE chains SET marks = marks || %s WHERE id = %s RETURNING lease_release()"
+USE_AND_APPEND = """WITH held AS (SELECT lease_use('chains', %s, %s))
+    UPDATE chains SET marks = marks || %s FROM held WHERE id = %s RETURNING id"""
 READ = "SELECT marks FROM {} WHERE id = %s"
 SCHEMA = [
     "CREATE TABLE chains (id bigint PRIMARY KEY, marks text NOT NULL)",
@@ -184,6 +186,35 @@ def usurper(client: Client) -> Iterator[None]:
             with client.op("release", key=key, token=token):
                 client.sql("SELECT lease_release('chains', %s, %s)", key, token)
         time.sleep(0.1)
+        yield
+
+
+def use_and_append(client: Client, key: int, token: int, **data: Any) -> Op:
+    with client.op("append", key=key, token=token, mark=client.new_id(), **data) as op:
+        op.committing()
+        assert client.sql(USE_AND_APPEND, key, token, op["mark"] + ",", key) == [(key,)]
+    return op
+
+
+def borrower(client: Client) -> Iterator[None]:
+    """Uses a token in one statement. If its outcome is unknown, whatever the next user does not see is never saved."""
+    pool, random = client.sibling("p"), client.random
+    while True:
+        pool.roam()
+        key, shared = random.randrange(CONTENDED - 1), random.random() < 0.1
+        keys, ttl = random.choice([[key], [key], [key, key + 1]]), random.choice([0.15, 3])
+        lease = acquire(client, keys, "shared" if shared else "exclusive", ttl, attach=False)
+        for _ in range(3 * lease.ok):
+            time.sleep(random.choice([0, 0, 0, 0.2]))
+            op = use_and_append(pool, key, lease["token"], shared=shared)
+            if op.may_be_saved and not op.ok:
+                with client.op("recheck"):
+                    use(client, key, lease["token"])
+                    op.data["superseded"] = op["mark"] not in client.value(READ.format("chains"), key).split(",")
+                    client.sql("COMMIT")
+        if lease.ok:
+            with client.op("release", key=key, token=lease["token"]):
+                client.sql("SELECT lease_release('chains', %s, %s)", key, lease["token"])
         yield
 
 

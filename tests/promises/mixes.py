@@ -113,6 +113,10 @@ WIRED: dict[Workload, int] = {
     **{ledger.teller: 6, chains.holder: 3, chains.sprinter: 2, triggers.reconciler: 1, triggers.witness: 4},
     **{listeners.listener: 3, subscription.subscriber: 1},
 }
+MIGRATE: dict[Workload, int] = {
+    **{remodel.migrator: 1, cargo.dawdler: 3},
+    **{chains.holder: 4, chains.sprinter: 4, chains.borrower: 4, chains.keeper: 4},
+}
 SUPERUSERS = {roles.warden, mirrors.timekeeper, subscription.subscriber, tide.surveyor, archive.meter}
 EXPRESS_STEPS = ["", *(f"-c leasegrid.express_steps={steps}" for steps in (1, 2, 3)), ""]
 ORDERS_WORK = [*WORK, "order", "draw", "take", "build", "compare", "shift", "watch", "spot", "enrol"]
@@ -205,7 +209,7 @@ MIXES = {
         options=EXPRESS_STEPS,
     ),
     "migrate": Mix(
-        FEW | {remodel.migrator: 1, chains.holder: 6, chains.sprinter: 5, chains.keeper: 4, cargo.dawdler: 3},
+        FEW | MIGRATE,
         [*WORK, "migrate", "compare"],
         options=EXPRESS_STEPS,
     ),
