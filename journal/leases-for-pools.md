@@ -18,6 +18,7 @@
 | The same, only if the lease still has the user that the gateway last saw | 1, or 3 | Argued. Safe, but each node must remember users, and a pool that goes through several nodes would mostly guess wrong |
 | **Take over, then let the owner run the write** | 2 | Built. It drops the join, and adds no message. The write leaves only once the takeover is saved, so any later user shuts it out |
 
+With 16 clients on an idle EPYC it now runs at 5,176, 5,074 and 5,067 a second. In the same cluster, a form that keeps its join by `RETURNING held.*` did 3,572, 3,403 and 3,521.
 If the owner declines the write, the statement locks the row and commits as the same user. Starting again would take the lease back from a later one.
 
 **The hint** belongs to the code `55L01`, and is added where errors are written to the client. A field in `Error` would have changed a stored format.

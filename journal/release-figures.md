@@ -164,3 +164,65 @@ Ranges are of three alternating runs of only 3 s.
 
 The last row is 18 times, but that etcd has done only a third of what 3.5 does, so the goal is not shown to be met. 0.1.0 did 4 times etcd 3.5.16.
 Leasegrid is cheap only in batches, so it needs many clients: explicit updates ran at 2,000 a second with 16, 6,200 with 64 and 16,800 with 256.
+
+## 0.4.0 against PostgreSQL and etcd
+
+```sh
+export LEASEGRID=SHIPPED SECONDS_EACH=3
+SYSTEMS='postgres leasegrid' CLIENTS='16 64 256' scripts/compare/run {for-update,one-statement}:{uniform,zipf}
+SYSTEMS='etcd leasegrid' CLIENTS='64 256 1024' scripts/compare/run explicit:uniform
+```
+
+This is the shipped program on a 32-core EPYC (Zen 3), with a quiet host. Each system survives two losses: 8 Leasegrid nodes, PostgreSQL 18.6 with two synchronous standbys,
+and five members of etcd 3.4.16. The table has 1 million rows of 300 bytes. Each runs at its fastest number of clients. Ranges are of three alternating runs of only 3 s, and ratios are of medians.
+
+| Work | Leasegrid: a second; p99 in ms (clients) | Peer | Ratio | Goal |
+|---|---|---|--:|--:|
+| `FOR UPDATE` transaction, uniform | 62,300–65,800; 10–11 (256) | 23,700–25,100; 29–34 (256) | 2.6 | 3: **missed** |
+| The same, zipf 0.99 | 8,400–9,200; **385–409** (256) | 6,900–7,100; 8–9 (16) | 1.2 | 1.5: **missed** |
+| One-statement `UPDATE`, uniform | 89,200–91,000; 6–8 (256) | 27,900–29,400; 19–25 (256) | 3.2 | 5: **missed** |
+| The same, zipf 0.99 | 81,500–83,900; 8–9 (256) | 7,900–8,500; 8 (16) | 10.1 | 10: met, within the noise |
+| Explicit acquire, read, write, release | 59,400–62,200; 36–84 (1,024) | etcd: 2,600–2,700; 119–154 (256) | 23 | 10: met against 3.4 only |
+
+etcd 3.5 did [three times as much as 3.4](hot-path.md) in earlier runs, which would make the last ratio about 8.
+Leasegrid is cheap only in batches, so it needs many clients. With 16 it does 0.85 to 0.98 of PostgreSQL's rate, and with 64 on uniform keys 1.1 to 1.3 times.
+
+## An order service, by `bench orders`
+
+```sh
+WAREHOUSES= SYSBENCH= SECONDS_EACH=2 WORK='unique recent join status new-order event queue' scripts/compare/orders
+```
+
+That ran 8 nodes against PostgreSQL 18 with two synchronous standbys, or alone for the queue, on an idle 32-core AMD EPYC virtual machine with one disk.
+It was a plain release build of `e3f6e969`, with counters and trial changes in the transport of joins. Each figure is the median of three alternating runs of 2 s, with their range.
+Leasegrid had 256 clients, and PostgreSQL the better of 64 and 256.
+
+| Work | Leasegrid: a second; p99 in ms | PostgreSQL | Ratio | Goal |
+|---|--:|--:|--:|--:|
+| Update an indexed status column | 36,100 (35,800 to 36,200); 12 | 23,100 (22,300 to 23,800); 21 | **1.6** | 3 |
+| New order: four inserts in a transaction | 7,390 (7,250 to 7,760); 67 | 11,240 (11,190 to 11,250); 9.5 | **0.66** | 2 |
+| Insert one event | 35,500 (34,300 to 37,200); 13 | 24,600 (24,000 to 24,900); 31 | **1.4** | 2 |
+| Read by a unique index | 163,500 (153,100 to 166,100); 3.1 | 156,700 (153,800 to 157,100); 3.7 | 1.04 | 1 |
+| A customer's last 20 orders | 34,700 (32,900 to 38,500); 20 | 126,600 (120,100 to 126,800); 4.7 | **0.27** | 0.5 |
+| One order joined to its shipments | 74,400 (74,100 to 79,500); 6.9 | 154,800 (149,400 to 155,100); 3.8 | **0.48** | 0.5 |
+| A `SKIP LOCKED` queue, 16 workers | 3,440 (3,420 to 3,440); 7.3 | 13,800 (13,600 to 14,000); 2.1 | **0.25** | 1 |
+
+Since that build, [cheaper prepares](cheap-prepares.md#what-it-does-to-rates) have made new orders 25% faster and the queue 8%, and events 5% slower. PostgreSQL was not run again.
+Those in bold miss their goals. Each statement waits for round trips between nodes, so Leasegrid needs more clients than PostgreSQL to reach its rate.
+The last 20 orders lie in many tablets, and [an index with all their columns](../docs/indexes.md#reading-only-the-index) spares asking those.
+[The journal](rounds-of-orders.md) counts each kind's rounds and requests.
+
+## Threads and clients decide a comparison
+
+PostgreSQL ran every read of an order service at 125,000 to 157,000 a second, whatever the statement, by `bench orders` and by pgbench on 8 threads. For pgbench that was the clients' limit.
+
+| PostgreSQL with 64 clients, a second, in runs of 2 s | 8 threads | 16 | 32 |
+|---|--:|--:|--:|
+| By a unique index | 154,500 | 213,000 | 401,000 |
+| The last 20 orders | 126,000 | 172,000 | 330,000 |
+| An order with its shipments | 152,000 | 224,000 | 415,000 |
+
+The first column is from another machine of the same kind. There `a3a542b4` did 146,000, 32,500 and 76,000 with 256 clients, which looked like 0.94, 0.26 and 0.50 times.
+PostgreSQL's writes differed by about a tenth at most between 8 and 16 threads. So `scripts/compare/run` now probes threads too.
+
+The same mistake cost Leasegrid: its probes stopped at 256 clients, and with 1,024 its writes run 1.6 to 2.2 times as fast. It was still gaining there, and more were not tried.
