@@ -226,7 +226,8 @@ def is_lost(url, db):
 
 
 def test_rights_and_refusals(url, db):
-    publish(db, "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE keyless (n int); INSERT INTO keyless VALUES (1)")
+    keyless = "CREATE TABLE keyless (n int, code int UNIQUE); INSERT INTO keyless VALUES (1, 1)"
+    publish(db, f"CREATE TABLE t (id int PRIMARY KEY); {keyless}")
     with pytest.raises(psycopg.OperationalError, match="permission denied"):
         Stream(as_role(url, "ann"), "s", "p")
     with connect(as_role(url, "ann")) as ann:
@@ -253,6 +254,8 @@ def test_rights_and_refusals(url, db):
             stream.read(db)
     for sql, state in [
         ("UPDATE keyless SET n = 2", "55000"),
+        ("UPDATE keyless SET n = 2 WHERE code = 1", "55000"),
+        ("INSERT INTO keyless VALUES (2, 1) ON CONFLICT (code) DO UPDATE SET n = 2", "55000"),
         ("DELETE FROM keyless", "55000"),
         ("SELECT leasegrid_feed('t')", "55000"),
         ("SELECT pg_create_logical_replication_slot('s', 'pgoutput')", "42710"),

@@ -60,7 +60,6 @@ impl Insert {
         let index = &self.writing.indexes[arbiter];
         if !self.source.is_unit()
             || row.iter().any(|value| call::needs_transaction(value) || call::configures(value))
-            || self.writing.stored.table.primary_key.is_none()
             || index.is_mutable
             || index.exprs().any(Expr::may_abbreviate_zone)
         {
@@ -104,7 +103,9 @@ impl Writing {
         access: Option<Access>,
         update: Update,
     ) -> Option<Box<ByUnique>> {
-        (!moves_keys(&self.stored.table, &update.set)).then_some(())?;
+        let table = &self.stored.table;
+        // Only sessions know what a table without a key refuses, as when it is published.
+        (table.primary_key.is_some() && !moves_keys(table, &update.set)).then_some(())?;
         let plan = self.plan_at_owner(Action::Guess(update), self.returning.clone().unwrap_or_default())?;
         Some(Box::new(ByUnique { index, access, plan: plan.into() }))
     }
