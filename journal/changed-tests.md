@@ -283,6 +283,7 @@ A model that had not written them read these. It found that the first could have
 |---|---|---|---|
 | `size/exceptions.txt` | `claim of an idle group` has always asked every node for the time, which 72 other requests hid: it took 72 on 6 nodes and 126 on 60. It now takes 20 and 95 | It is listed under `small_statement_asks_every_node` | Looser for this form, whose growth with the nodes has no upper bound until that issue is fixed. Both counts fell, though their gap grew from 54 to 75. It still may not grow with the tablets |
 | `generated/paths.py`, `generated/statements.py` | Nothing | Half of the runs that go as planned force a hand-over from the express lane, by dice of their own. `update_even` shares its model with an update by a unique value | As strict: no statement or check changed |
+| `test_replication.py`, refusals | A published table without a key took an update by a unique value, which its row's owner ran | That table has a unique column, and two more statements must be refused | Stricter: it failed before the fix |
 
 ## A lone write that uses a token
 
