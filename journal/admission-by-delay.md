@@ -89,6 +89,24 @@ A first run also crashed three nodes: a probe that lost its race gave back a tur
 `lab run overload --packets 16000 --size 500000 --seconds 4`, one run, on the build of the last block: a peak of 9,400; 82 and 84% of it kept; admitted p50 105 and
 98 ms, p99 473 and 2,376; renewal p50 53 and 42 ms, p99 1,524 and 725. Renewal p99 was 253 ms at the peak itself. **So the scenario does not pass.**
 
+## A larger least window: not kept
+
+A window may shrink to 1/32 of its usual size: among eight nodes that is 16 places for a gateway and 4 for each owner, but among 50 it is 2.5 and 1. A host that withholds its cores delays probes whatever is admitted.
+One such gateway did 130 to 490 statements a second beside a join, at 130 to 670 ms each, when the others did 1,300 at about 20.
+
+So we set the least while 50 machines ran, on `a3a542b4`. Their hosts withheld 10 to 16% of their time, and over half at the worst. Runs took turns, with 5,000 connections. Times are in ms.
+
+| Least places: gateway; owner | 2.5; 1, as it is | 16; 2 | 16; 4 |
+|---|--:|--:|--:|
+| 12,500 a second beside 32 joins: updates' p99 | 721; 510 | 545 | **223; 365** |
+| Renewals' p99 then | 198; 176 | 274 | 148; 206 |
+| Beside two joins: updates' p99 | 283; 229 | | 309 |
+| Saturated, a second | 32,400; 17,600 | 32,000 | 32,900; 29,300 |
+| Renewals' p99 then | 123; 319 | 350 | **297; 283** |
+
+Updates gain where many joins run at once, and renewals seem to pay at the peak. The model agrees: a slow owner's renewals took 148 ms against their bound of 100, and the test of a full network failed too.
+Renewals are the promise, and joins [now take turns](../docs/queries.md), so it stays as it is. The trial is `ef3c5ef5`.
+
 ## What is left
 
 - **Moves.** In those slow seconds tablets took over a second to open, from logs of a few hundred kB or less, and a renewal waits for every tablet that it touches. On
