@@ -11,13 +11,42 @@ One machine cannot answer these. It has one page cache, one disk and one clock, 
 | 50 | How near is the peak to that of a bare program with the same messages, with and without routing? What does a join do to p99, and what holds the join back? |
 | 200 | The same. How long does founding take? Do 50,000 updates a second go on beside joins while two nodes lose power? |
 
-[The manual](../docs/scaling.md) has the answers. Machines had four cores and tunnels in user space. Each figure here is of one run. We had three clusters of 50:
+[The manual](../docs/scaling.md) has the answers, but for those on the main job, which are below. Machines had four cores and tunnels in user space. Each figure here is of one run. We had three clusters of 50:
 
 | Cluster | Processor | Cores lost to other tenants under load: mean; worst machine | Build |
 |---|---|--:|---|
 | A | Family 26 | 0.2 to 0.5; 1.1 to 2.1 | `db210d2b`, with switches that were not kept |
 | B | Family 25 | 0.6; 1.6 to 2.2 | `df0c910b` with the fixes below, and two changes to shuffles that were later removed (`10f3cf04`, `93480ce0`) |
 | C | Family 25 | 0.5 to 0.9; 2.0 to 2.5 | `cc60bc95` |
+
+## The main job on 50 and 200
+
+This is `leasegrid bench main-job --assistants N` ([performance.md](../docs/performance.md)) at full size, from 15 or 40 more machines, for 8 to 11 s, on `cc60bc95`.
+The *floor* is a bare program that only sends and syncs the same messages, on the same machines and without joins. The 50 were the most starved of three such clusters;
+brackets hold the other two, on slightly earlier builds. Times are in ms.
+
+| | 50 nodes | 200 nodes | Goal |
+|---|--:|--:|---|
+| Founding, until healthy | 2.3 s | 6.0 s | Seconds: met |
+| Peak a second, without joins | 52,600 (56,300; 70,700) | 139,000 | 350,000 on 200: **missed** |
+| The floor's peak | 67,400 (74,600; 99,000) | 218,100 | |
+| The ratio of those | 0.78 (0.75; 0.71) | 0.64 | 0.95: **missed** |
+| Peak with `--route` | 98,700 (87,700; 87,000) | 78,700 | |
+| Its ratio to the floor's peak | 1.46 (1.18; 0.88) | 0.36 | 1.3: met once on 50, **missed** on 200 |
+| The floor's peak with routing | 123,200 (125,300; 165,300) | 329,100 | |
+| At 500 a second a node, beside a join: p50; p99 | 860; 4,751, and it served only 89% | 80; 676 | |
+| The floor's there | 77; 280 | 58; 232 | |
+| The ratio of their p99s | 17 (3.8; 5.5) | 2.9 | 1.2: **missed** |
+| Renewal p99 then | 195 (226; 164) | 274 | Under 200: **missed** on 200 |
+| A join then; and alone | 5.9; 1.5 s | 12.8; 1.4 s | 70% of its speed at half the peak: **missed** |
+
+At the peak a node sent about 21,000 packets a second, as did the floor, and used under one core. There, 1 to 7% of the updates were refused or failed.
+The floor's peaks and the routed ones are what was served of a far higher offered rate.
+
+**Routing did not work on 200 nodes in that build,** where [each read of the routes](bugs/routing_clients_overload_the_leader.md) fetched all tablets' sizes from the leader. Renewal p99 was 692 ms.
+[A later run](run-at-full-size.md#the-run-on-200) has the fix.
+
+At 50,000 a second on 200, two nodes of one group lost power. In 50 s, 8 of 2.5 million updates failed, and p99 was 179 ms. Renewal p99 was 422 ms, and joins kept 11% of their speed.
 
 ## Power cuts
 

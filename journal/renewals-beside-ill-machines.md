@@ -42,7 +42,7 @@ The rule for authority stands: stores find the epoch unsealed after the owner ha
 An owner counts as slow if its confirmations queue for over 8 ms, and longer than the gateway's whole requests usually take. So a cluster that is slow all over sends nothing more.
 
 In the lab, one of 12 machines delayed what it sent by up to 20 ms, at 1,200 updates a second. Renewals' p50 went from 36 ms to 21, and their p99 of 46 stayed at 44 to 49. That is one run of 5 s before and two after, on a crowded host.
-Another of the old build had a p50 of 3 ms, presumably since that owner had lost its tablets of events. **It has not run on separate machines,** where the table suggests two fifths off the slowest.
+Another of the old build had a p50 of 3 ms, presumably since that owner had lost its tablets of events. The table suggested two fifths off the slowest on separate machines. [There](run-at-full-size.md#the-second-rehearsal), p99 was then 132 to 154 ms on 50 and **212 to 328 on 200**, with no run of the old build beside it.
 
 ### What tests its safety
 

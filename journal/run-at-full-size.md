@@ -9,6 +9,8 @@ One machine shows by counts that work does not grow with a table's tablets and f
 
 The answer is wanted for 200 nodes, which we can have once, for about half an hour. Fifty with the same amounts on each node are the rehearsal.
 
+**The answer to the first is yes, and to the second no:** see [the run on 200](#the-run-on-200).
+
 ## The rehearsal
 
 We had 50 nodes twice, for 16 and 12 minutes. The build was `6c18444e` with the changes below and with probes. The first hosts withheld a quarter of their time, and the floor peaked at 19,000 a second there.
@@ -31,42 +33,13 @@ On the second, **600 million rows loaded in 118 s,** and the job ran on them. [I
 
 Options for the first row that were only argued: an owner that stops splitting while it is crowded can stop for good, since balancing goes by bytes and it may have few. Cutting a tablet into many pieces at once leaves them all on one node.
 
-## What is left
+## What that left
 
 - **A load tells every tablet of itself,** logs that twice, and repeats it every 5 s. Two hundred loads at 20,000 tablets make that up to 16 times the rehearsal's. It should tell only the tablets that its runs reach.
 - **Thirty-two joins take over two minutes each,** and slow nodes make them begin again. Their start held updates up for seconds, or else the migration did: alone, that took 0.5 s, and the worst second's p99 was 444 ms.
 - **Tablets grew by 780 during those joins,** and merged only when they ended. We did not look into that.
 - **Renewals miss their 200 ms** in most runs, with or without the history.
 - **No archive was followed.** It begins with a backup of all 670 GB, which needs an S3 service on some thirty machines. So try it last, or else follow one before the history only.
-
-## The recipe for 200
-
-Take 200 nodes and 20 generators of four cores, with 10 GB of free disk on each node. Machines need `psql` and `curl`. Give each a release build, the floor, `scripts/many-machines`, and the secrets of `leasegrid init --ids 1-200 --hosts FIRST_HOST`.
-Set that script's variables, and let all machines finish one row before any begins the next. Generators fail at once if the nodes are not there.
-
-Below, `JOB` is `--rate 50000 --seconds 15 --warmup 4 --skip-joins-alone`. Times are those of 50 nodes, but for the history's, which is doubled for its bytes, and again for slack.
-
-| Steps | Seconds | Go on if |
-|---|--:|---|
-| Start the machines; `sample`; `floor-node` | 180 | |
-| `floor floor 50000` | 20 | Its p99 is under 300 ms. Otherwise use a rate of 20,000 throughout |
-| `stop`; `node`; then `watch` | 15 | |
-| `job first JOB`, which loads the present rows | 80 | |
-| `job base1 --reuse JOB`, and twice more | 90 | |
-| `stop`; `node --split-kib 1900 --segment-kib 1500 --load-tasks 24` | 10 | |
-| `job history --reuse --history 5400000000 JOB`, in the background | 500 | The file `watch` gains 20 million rows a second, and its fullest owner stays under 350 |
-| `census` | 5 | |
-| `job on1 --reuse JOB`, and twice more | 120 | |
-| `job full --reuse --analysts 32 JOB`, in the background, and after 45 s `sql 'ALTER TABLE bench_shipments ADD COLUMN note text'` | 180 | |
-| Compress and fetch the results | 30 | |
-
-That is about 21 minutes. One run's p99 can be twice the next one's, so the ratio of 1.2 needs all three of each.
-
-**Sizes.** A row has 310 bytes of values and 183 of shards, so 5.4 billion make 1 TB. There is a segment for about each `segment-kib` × 2.9 rows, and the table gets
-√(bytes of values × nodes ÷ (0.4 × `split-kib` × 1,024)) tablets. The settings above should give 1.2 million and 21,000. A history that fails leaves tables that `--reuse` refuses, and nothing commits before a node has made all its rows.
-So judge its speed in the first 30 s. It fails if a node of `--url` dies, since each runs a statement.
-
-Commit `bcb1e00f` has the probes as a patch, and `probes/table.py`, which makes the table from the results.
 
 ## The second rehearsal
 
@@ -78,7 +51,68 @@ Much has changed since the first, and none of it has run on separate machines. F
 4. Can an archive of the history be followed within minutes, with an S3 server spread over the nodes' own disks?
 5. Do the steps for power loss and for `--route` work?
 
-The run on 200 then asks the two questions at the top, and whether the five goals of [the manual's table](../docs/scaling.md#how-fast-is-the-main-job) that it missed are now met.
+It took 20 minutes, on `a3a542b4` with overflow checks, at 12,500 updates a second. The hosts withheld 15 to 20% of their time, and the floor's p99 was 250 ms. No answer was wrong.
+
+| | Updates' p50; p99, ms | Renewals' p99 | A join, s |
+|---|--:|--:|--:|
+| Without a history, twice | 82; 307 and 68; 330 | 154; 132 | 2.8; 2.5 |
+| Two lose power | 60; 477 | **326** | 3.8 |
+| With `--route` | 35; **5% failed** | **375** | 5.3 |
+| On 600 million rows | 118; 885 | **297** | 9.3 |
+| With `ADD COLUMN`, which took 5.9 s | 113; 2,769 | **358** | 22 |
+| With 32 joins instead | **3,899**; 9,634 | **403** | 41 |
+
+- **Both the joins and the migration hurt.** A join whose slowest owner was late asked every tablet for the time, and 32 did so at once. That is [gone](queued-shuffles.md), and large shuffles now take turns.
+- **The history took 320 s,** half of it for the last few machines. So a load can now be interrupted and given again, which shares what is missing anew.
+- **A routing pool suffers from a starved owner,** whose orders can use only its connections. We infer that, since the failures were all waits for a connection.
+- **A backup of small segments is too many requests:** a GET and a PUT for each of 1.2 million files. SeaweedFS, with a gateway on each node, copied 6% in 150 s, and its one filer was the limit. Rounds went on meanwhile, with a lag of 3 s but for a restart of the server.
 
 That rehearsal left one more question, for another ten minutes on 50 machines. Updates waited for seconds while machines were a quarter idle. Do they wait in [admission](admission-by-delay.md), and does a larger least window help?
-One machine cannot say, since the cause seems to be hosts that withhold a machine's cores in spells.
+One machine cannot say, since the cause seems to be hosts that withhold a machine's cores in spells. [It seems to, at the renewals' cost](admission-by-delay.md#a-larger-least-window-not-kept).
+
+## The run on 200
+
+It asked the two questions at the top, and whether the goals that [the earlier run](many-machines-again.md#the-main-job-on-50-and-200) missed are now met. It took 31 minutes, on a plain release build of `2ac152df`.
+[The manual](../docs/scaling.md#how-fast-is-the-main-job) has the figures. **No answer was wrong, and every goal of speed was missed.**
+
+Against that run, the peak rose from 0.64 of the floor's to 0.72, and the routed one from 0.36 to 1.05. Beside two power cuts, renewals' p99 fell from 422 ms to 326, and joins kept 31% and not 11.
+At 100,000 a second, p99 went from 2.9 times the floor's to 38. That rate was 80% of this cluster's peak and 72% of the other's, and one machine was ill. These were other machines, so none of that is surely the code's doing.
+
+| What we saw | What we know |
+|---|---|
+| The history has 973 GB, and not 1 TB | We reckoned with 183 bytes a row, and larger segments take 174 |
+| Nodes made 36 million rows a second, and then up to 99 loads waited to commit | They commit in turn, at one or two a second. No owner had over 206 tablets |
+| One node's load had not finished after 400 s, and began again | We did not record its error. It was the ill machine below. We interrupted it, and 28 others made its share in 16 s |
+| That machine lost 54 to 63% of its time, from the routed peak to the end | It was set aside twice during the load, for its disk, and taken back. In two later runs 7 and 64 of its tablets were taken away, as it could not reach their stores, but it stayed `up` |
+| The first run on the history served only 41,500 a second | 548 times a short lease or several ran out, nearly all at that node and one other. We infer that connections gathered in the lines for it. The first seconds also read cold rows, after a restart |
+| `ADD COLUMN` took 12.5 s | Every tablet still logs it. Its gateway was also the leader, and starved, and lost the lead meanwhile. Afterwards some statements took 20 s, which we did not trace |
+| Before it, 32 analysts and the archive cost little | Two joins ran, and 30 waited. From the tenth second, p99 was 220 to 550 ms |
+| The archive's rounds took up to 40 s beside the job | The cause may be the S3 server or the ill owner. The backup began again after the migration, as documented |
+| The job's audit and last join took about 40 s on the history | A count and sum of the history's keys did not finish in the 28 s that we had left for it |
+
+**What we would do next.** Run on the history with the ill machine drained, which would separate the two. We stopped at the time that we had planned. Then set a machine aside when its tablets have to be taken away,
+since [the replay](where-the-time-goes.md#setting-such-machines-aside-not-built) that rejected such verdicts looked only at spells. Then a migration that no tablet need log.
+
+## The recipe
+
+Take 200 nodes and 41 generators of four cores, with 10 GB of free disk on each node. Machines need `psql` and `curl`. Give each a release build, the floor, `scripts/many-machines`, and the secrets of `leasegrid init --ids 1-200 --hosts FIRST_HOST`.
+Set that script's variables, and let all machines finish one row before any begins the next. Generators fail at once if the nodes are not there.
+
+Below, `JOB` is `--rate 50000 --seconds 15 --skip-joins-alone`. The floor's rates are the sums over the generators, and its times their medians.
+
+| Steps | Seconds |
+|---|--:|
+| `sample`; `floor-node`; `floor NAME RATE` at 50,000, 100,000 and 300,000, and at 450,000 with `--direct 1` | 70 |
+| `stop`; `node`; `watch`; `job first JOB`, which loads the present rows | 110 |
+| `job base1 --reuse JOB`, and twice more. The first also timed the joins alone | 140 |
+| With `CONNECTIONS=32000`, `--analysts 0` and `--seconds 8`: `--saturate`, and `--route --rate 300000`. Then 100,000 a second for 10 s | 170 |
+| `JOB` for 35 s. Cut the power of two nodes 30 s after its start | 75 |
+| `stop`; `node --split-kib 1900 --segment-kib 1500 --load-tasks 24`; a job with `--reuse --history 5600000000` | 560 |
+| `job on1 --reuse JOB`, and twice more | 270 |
+| `archive follow --mib-per-second 1`; `JOB` for 45 s with `--analysts 32`, and 50 s after its start `sql 'ALTER TABLE bench_shipments ADD COLUMN note text'` | 170 |
+| `census` | 20 |
+
+**Sizes.** A row has 310 bytes of values and 174 of shards, so 5.8 billion would pass 1 TB. There is a segment for about each `segment-kib` × 2.9 rows, and the table gets
+√(bytes of values × nodes ÷ (0.4 × `split-kib` × 1,024)) tablets. Once the file `watch` shows only a few slow loads, cancel them, and give the same `--history` again with the URLs of sound nodes.
+
+Commit `bcb1e00f` has the first rehearsal's probes as a patch, and `probes/table.py`, which makes its table from the results.
