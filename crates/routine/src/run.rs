@@ -36,6 +36,8 @@ struct Guard<'a> {
 struct Loop {
     items: Box<dyn Iterator<Item = Typed> + Send + Sync>,
     has_run: bool,
+    /// What its targets get if it never runs.
+    nulls: Option<Typed>,
 }
 
 enum Flow {
@@ -103,13 +105,18 @@ impl<'a> Call<'a> {
                 self.note_count(answer.count, true);
             }
             Step::Open { items, end } => {
-                let items = self.items(items).await?;
-                self.loops.insert(*end, Loop { items, has_run: false });
+                let opened = self.open(items).await?;
+                self.loops.insert(*end, opened);
             }
             Step::Next { targets, end } => {
                 let next =
                     self.loops.get_mut(end).and_then(|own| own.items.next().inspect(|_| own.has_run = true));
-                let Some(item) = next else { return Ok(Flow::To(*end)) };
+                let Some(item) = next else {
+                    if let Some(nulls) = self.loops.get_mut(end).and_then(|own| own.nulls.take()) {
+                        self.assign_row(targets, nulls).await?;
+                    }
+                    return Ok(Flow::To(*end));
+                };
                 self.assign_row(targets, item).await?;
             }
             Step::Close { end } => {
@@ -325,8 +332,9 @@ impl<'a> Call<'a> {
         Ok(())
     }
 
-    async fn items(&mut self, items: &Items) -> Result<Box<dyn Iterator<Item = Typed> + Send + Sync>> {
-        Ok(match items {
+    async fn open(&mut self, items: &Items) -> Result<Loop> {
+        let mut nulls = None;
+        let items: Box<dyn Iterator<Item = Typed> + Send + Sync> = match items {
             Items::Range { from, to, by, is_reversed } => {
                 let mut numbers = [1; 3];
                 for (number, sql) in numbers.iter_mut().zip([from, to].into_iter().chain(by)) {
@@ -354,7 +362,9 @@ impl<'a> Call<'a> {
                         "cannot loop over a statement that returns no rows",
                     ));
                 }
-                let ty = Type::Record(Fields::named(answer.columns().iter().cloned()));
+                let columns = answer.columns();
+                nulls = answer.rows.is_empty().then(|| Typed::row(columns, vec![Value::Null; columns.len()]));
+                let ty = Type::Record(Fields::named(columns.iter().cloned()));
                 Box::new(answer.rows.into_iter().map(move |row| Typed { ty: ty.clone(), value: row.into() }))
             }
             Items::Elements(array) => {
@@ -367,7 +377,8 @@ impl<'a> Call<'a> {
                 let ty = ty.element().ok_or_else(other)?.clone();
                 Box::new(items_of(value).into_iter().map(move |value| Typed { ty: ty.clone(), value }))
             }
-        })
+        };
+        Ok(Loop { items, has_run: false, nulls })
     }
 
     /// With no `value`, that of the outputs.
