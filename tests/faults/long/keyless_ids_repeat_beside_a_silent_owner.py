@@ -40,10 +40,12 @@ async def across_a_restart(c, statement):
     keeper, keepers = placed.pop("(catalog)")
     voters = {node["id"] for node in c.status(1)["nodes"] if node["voter"]}
     others = set(c.members) - voters - keepers
+    control = sorted(voters - {keeper}, key=keepers.__contains__)[:3]
+    # With three of its stores paused, a tablet may rightly end its transactions.
+    placed = {table: (owner, group) for table, (owner, group) in placed.items() if group.isdisjoint(control)}
     table, owner, node = next(
         (table, owner, node) for table, (owner, group) in placed.items() for node in others - group if owner in others
     )
-    control = sorted(voters - {keeper}, key=keepers.__contains__)[:3]
     conn = await connect(c, node)
     leap = int(await conn.one(f"SELECT leasegrid_clock(0), '{table}'::regclass")) + MINUTE
     await asyncio.sleep(1.3)

@@ -1,4 +1,4 @@
-"""A cluster of 0.4.0 ($LEASEGRID_V4) takes a portable backup, and is upgraded node by node. It has never been down, so
+"""A cluster of 0.5.0 ($LEASEGRID_V5) takes a portable backup, and is upgraded node by node. It has never been down, so
 it must restore its own archive with no option. Once it has been down, it must refuse."""
 
 import asyncio
@@ -9,7 +9,7 @@ import sys
 import cluster as nodes
 from lib import ask, cluster, verdict
 
-NEW, nodes.BIN = nodes.BIN, os.environ["LEASEGRID_V4"]
+NEW, nodes.BIN = nodes.BIN, os.environ["LEASEGRID_V5"]
 
 
 async def restart(c, *some):

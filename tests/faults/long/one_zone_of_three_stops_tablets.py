@@ -60,7 +60,9 @@ async def lose(c, zone, how):
 with cluster("--split-kib 1024", 12) as c:
     for sql in (
         "CREATE TABLE t (id bigint PRIMARY KEY, v int, note text)",
-        f"INSERT INTO t SELECT g, 0, repeat(md5(g::text), 8) FROM generate_series(0, {ROWS - 1}) g",
+        # 0.3.0 refuses that many bytes in one statement.
+        f"INSERT INTO t SELECT g, 0, repeat(md5(g::text), 8) FROM generate_series(0, {ROWS // 2 - 1}) g",
+        f"INSERT INTO t SELECT g, 0, repeat(md5(g::text), 8) FROM generate_series({ROWS // 2}, {ROWS - 1}) g",
     ):
         assert (got := asyncio.run(ask(c, 1, sql, 300))) == [], got
     if harness.BIN != NEW:
