@@ -5,4 +5,4 @@
 - **Cause:** a cursor within a copy got a new meaning without a version.
 - **Fix:** that meaning begins with version 5.
 - **Cost:** until `finalize`, the earlier bug stays.
-- **Test:** `tests/faults/long/feed_cursor_repeats_copy_on_older_node.py`, which needs 0.4.0.
+- **Test:** `tests/faults/long/feed_cursor_repeats_copy_on_older_node.py`, which now mixes this release with 0.5.0.

@@ -1,5 +1,5 @@
-"""A cluster of 0.5.0 ($LEASEGRID_V5) takes a portable backup, and is upgraded node by node. It has never been down, so
-it must restore its own archive with no option. Once it has been down, it must refuse."""
+"""A cluster of 0.4.0 ($LEASEGRID_V4) takes a portable backup, and is upgraded node by node, by way of $LEASEGRID_V5.
+It has never been down, so it must restore its own archive with no option. Once it has been down, it must refuse."""
 
 import asyncio
 import os
@@ -9,7 +9,7 @@ import sys
 import cluster as nodes
 from lib import ask, cluster, verdict
 
-NEW, nodes.BIN = nodes.BIN, os.environ["LEASEGRID_V5"]
+NEW, nodes.BIN = nodes.BIN, os.environ["LEASEGRID_V4"]
 
 
 async def restart(c, *some):
@@ -24,10 +24,13 @@ async def main(c):
     url, archive = f"--url={c.url(1)}", f"{c.root}/archive"
     assert await ask(c, 1, "CREATE TABLE t (id int PRIMARY KEY)") == []
     assert nodes.cli("backup", url, f"{c.root}/backup")[0] == 0
-    nodes.BIN = NEW
+    nodes.BIN = os.environ["LEASEGRID_V5"]
     for node in c.members:
         await restart(c, node)
     assert (said := nodes.cli("finalize", "--dir", c.dir(1)))[0] == 0, said
+    nodes.BIN = NEW
+    for node in c.members:
+        await restart(c, node)
     with subprocess.Popen([NEW, "archive", "follow", url, archive]) as follow:
         while "any moment" not in nodes.cli("archive", "list", archive)[1]:
             await asyncio.sleep(0.2)
