@@ -32,6 +32,7 @@ These entries overrule each other in places. This is what stands.
 | Why do joins not keep 70%? | The machine lacks the cores, of which nine go to sockets | [the-ceiling-of-joins](the-ceiling-of-joins.md) |
 | Hot ranges, cold rows and rushes | Ranges are cut ahead of rising keys, and cold rows are decoded on the core thread | [rising-keys](rising-keys.md), [sudden-load](sudden-load.md), [cold-lookups](cold-lookups.md), [two-reads](two-reads.md), [renewals-in-a-rush](renewals-in-a-rush.md), [overload](overload.md) |
 | Overload | Places follow the delay of probes, for each gateway and each owner; refusals are paced | [admission-by-delay](admission-by-delay.md), which replaces [overload](overload.md) |
+| What was checked before 0.6.0? | The long scripts, earlier releases' data, the upgrade and the lab | [release-0.6.0](release-0.6.0.md) |
 | The figures of earlier releases | Superseded by [the manual](../docs/performance.md) | [release-figures](release-figures.md) |
 
 ## The rest

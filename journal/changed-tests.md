@@ -290,3 +290,15 @@ A model that had not written them read these. It found that the first could have
 | Test | What was wrong | Change | Verdict |
 |---|---|---|---|
 | `generated/stories.py` | No story sent a write that uses a token outside a block | Half of the borrowers begin with one | Stricter: the model checks it as it does the others. The extra step changes the rest of those seeds' stories |
+
+## Long scripts before 0.6.0
+
+Nobody else has checked these yet.
+
+| Test | What was wrong | Change | Verdict |
+|---|---|---|---|
+| `backup_before_finalize_recomputes_columns`, `feed_cursor_repeats_copy_on_older_node`, `older_node_and_small_dial_decline_each_other`, `removes_before_finalize_break_cursor`, `restarted_drain_before_finalize_breaks_cursor` | They ran nodes of 0.4.0 beside this release, which is refused | The older nodes run 0.5.0. In the first, its restore must now keep the stored values too | The same steps, on the only mix that can exist |
+| `old_backup_makes_restore_ask_for_dates` | The same | 0.4.0 still takes the backup, and the upgrade goes by way of 0.5.0 | As strict: version 5 is active, as before |
+| `overwritten_segments_look_healthy` | `finalize` refuses 0.4.0's shared key | It replaces the key first | As strict |
+| `one_zone_of_three_stops_tablets` | 0.3.0 refused its load with `54000` | The same rows, in two statements | As strict |
+| `keyless_ids_repeat_beside_a_silent_owner` | It could pause three stores of its own tablet, and then get a true `40001` | It picks a table with none of those stores | The same checks. Not run against a build with its bug |
