@@ -293,7 +293,7 @@ A model that had not written them read these. It found that the first could have
 
 ## Long scripts before 0.6.0
 
-Nobody else has checked these yet.
+A model that had not written them read these changes, and agrees with the verdicts. The first five no longer mix this release with 0.4.0, which the manual does not allow.
 
 | Test | What was wrong | Change | Verdict |
 |---|---|---|---|
