@@ -365,3 +365,48 @@ those writes, so only separate machines can say: eight, and one for the clients.
 
 They ran ec3b69c1 on two cores each, under `orders` with seed 902, for 130 s. Two lost power, and then all eight did three times. Every check passed, on 92,423 operations
 with 760,846 inserts. The slowest recovery took 15 s, the outage included.
+
+## Round 10
+
+For 0.6.0 the checker gained `--power`, `--role` and `--tiny`, and four mixes: `cells`, `wired`, `migrate` and `badges`. A model that had written none of the product wrote them, from the
+documents and the authors' notes of what they feared. **No run lost an acknowledged write within the promised faults, and none gave a wrong answer.**
+
+A second checker, which is not in this repository, ran beside it. Its faults overlap, three at a time, and it has its own power cuts and exact models. The host was shared, at load averages of 25 to 190, and one cluster ran at a time.
+
+**Each new check can fail.** They fail 31 doctored records. And with `fsync` made to do nothing, the first power cut under `--power` left a cluster that could not start.
+
+### Before the last code
+
+On a3a542b4 and on builds of the changes after it, 28 runs of the mixes passed, and 10 of the second checker. They had up to 1,200 tablets, and one of the latter 4,636 splits. Three ran in the lab.
+Trial variants, which were not kept, queued large shuffles, ran 20 lone users of tokens, and upgraded the real 0.5.0 beside `badges` and `cells`. These failed:
+
+| Run | Reported | Cause |
+|---|---|---|
+| `orders` 819, `--tiny --role`, 2,400 tablets | `no-progress` | `REINDEX TABLE CONCURRENTLY` took 56 and 67 s beside its writers |
+| `cells` 848, `--power` | `no-progress` | Two changes of definition took 54 and 66 s, beside writes of up to 24 s |
+| `mirrors` 822, with all three options | `no-progress`: `53000` for 90 s | One table stayed one tablet. By its files' dates, a flush of it into over 1,000 tiny segments took two minutes, and earlier faults had cut it short |
+| `wired` 815, `wired` 820 in the lab, and a first `mirrors` 822 | Errors | The new code's own: libpq takes an idle session's `08006` for a notice; PostgreSQL could not read root's home; a client needed a superuser |
+| The second checker's models, 803 | Six wrong answers | Its own: the rows were right, and its model was unsorted |
+| The same, 842 | A table could not be read, with `58000` | Three disks were lost: see below |
+
+The first two fit builds that [give way to open transactions](index-builds.md) on a starved host, which is inferred. No limit was changed for them.
+
+**A copy that was never synced.** In seed 842 a node's directory was put back from an old copy, and the cluster became healthy. 17 s after the copy all nodes lost power, and that node found 558 files damaged,
+all of them from the copy. Six seconds later two others were wiped. The cluster refused to read what was gone. Both checkers now sync such a copy, and the guarantees say to.
+A node could sync its whole directory as it starts, as PostgreSQL does after a crash. That was not tried.
+
+### The repeat on db6cffb1
+
+It was built with overflow checks. Two later fixes, of PL/pgSQL's loops and of published tables without a key, were not in it. The full test suite ran beside it, so most mixes started faults for only 12 s, which is one to three faults.
+
+| Runs | Faults | Result |
+|---|--:|---|
+| `badges`, `wired`, `migrate`, `bulk` and `contended`, with `--power --role` | 9 | Passed |
+| The 22 other mixes on loopback, of which `cells` met no fault | 31 | Passed |
+| `upgrade` from the real 0.5.0, beside `badges` and `cells` | 6 | Passed |
+| `orders` 819 again, with 2,400 tablets, and `cells` 848, at loads of 40 to 60 | 7 | Passed. Nothing had been changed for them, so those misses may return |
+| The second checker, with power cuts, an ordinary role and delayed links | 17 | Passed |
+| Its models, with seed 842 and synced copies: 76 power cuts | 50 | Passed |
+| `flood`, in the lab | 0 | **Failed**: `links-not-saturated`. One was full in 11 of 53 samples, and renewals' p99 was then 32 ms. It should run alone, and was not repeated |
+
+The mixes recorded 227,000 operations. No run had separate machines.

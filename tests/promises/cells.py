@@ -139,7 +139,7 @@ def tinkerer(client: Client) -> Iterator[None]:
     changes = ["REINDEX TABLE {0}", "CREATE INDEX IF NOT EXISTS {0}_last ON {0} (c2)", "DROP INDEX IF EXISTS {0}_last"]
     changes += [f"ALTER TABLE {{0}} ALTER step TYPE {name}" for name in ("int", "bigint")]
     while True:
-        with client.op("tinker"):
-            client.sql(client.random.choice(changes).format(f"cells{client.random.randrange(TABLES)}"))
+        with client.op("tinker", statement=client.random.choice(changes)) as op:
+            client.sql(op["statement"].format(f"cells{client.random.randrange(TABLES)}"))
         time.sleep(2)
         yield

@@ -127,6 +127,10 @@ class Cluster:
     def node_directory(self, node: int) -> Path:
         return self.directory / f"node-{node}"
 
+    def replace_disk(self, node: int, source: Path) -> None:
+        shutil.rmtree(self.node_directory(node))
+        shutil.move(source, self.node_directory(node))
+
     def send(self, nodes: list[int], number: signal.Signals) -> None:
         for node in nodes:
             os.kill(self.pids[node], number)

@@ -91,8 +91,7 @@ class Faults:
 
     def put_back(self, nodes: list[int]) -> None:
         for node in nodes:
-            shutil.rmtree(self.cluster.node_directory(node))
-            shutil.move(self.scratch / f"old-{node}", self.cluster.node_directory(node))
+            self.cluster.replace_disk(node, self.scratch / f"old-{node}")
         self.cluster.start()
 
     def roll_back(self, op: Op, killed: list[int] | None = None) -> None:
