@@ -29,7 +29,7 @@ pub struct Fetched {
     /// With the time of its last load.
     lineage: (u64, Timestamp),
     /// Of the state that it was read from.
-    unflushed: u64,
+    pub(crate) unflushed: u64,
     newest: Timestamp,
     spans: Vec<Span>,
     limit: Limit,

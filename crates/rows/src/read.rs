@@ -188,7 +188,9 @@ impl View<'_> {
         generation: &Generation,
         (at, row): &(Timestamp, Option<Row>),
     ) -> bool {
-        self.rows.may_be_outdated(key, *at, row) && generation.number < self.state.unflushed
+        // A fetch lacks what was flushed after it began.
+        let unflushed = self.fetched.map_or(self.state.unflushed, |fetched| fetched.unflushed);
+        self.rows.may_be_outdated(key, *at, row) && generation.number < unflushed.min(self.state.unflushed)
     }
 
     /// The key's entry in the newest run that has one, if bounds, filters and cached blocks can tell.
