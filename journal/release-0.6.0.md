@@ -54,3 +54,24 @@ One run each, beside the full check, and smaller than the defaults. At these loa
 | `shuffle-flood` | `67a6b5b9` | 115 to 170 | **Broken:** renewal p99 over 200 ms beside joins and the repair |
 
 Not run: `writers`, `overload`, `slow-link`, `ill-machine` and `late-packets`.
+
+## The simulator
+
+It had only idle cores, so **100,000 seeds were not reached.** Of each 5,000, 3,600 had mixed faults, 500 zones, 200 a log alone, and 100 each ordeal.
+
+| Build | Seeds | Failures |
+|---|--:|---|
+| `9aa9dfaa` | 15,000 | `slow-node` 1020012: [the checker was wrong](changed-tests.md). `placement` 1010041: shards still moved at the end, presumably for two tablets that had merged 13 s before |
+| `67a6b5b9` | 5,000 | None |
+| `db6cffb1` | 29,600 | 3022339: [a wrong answer, now fixed](bugs/fetch_overtaken_by_a_flush_revives_a_row.md). `zone-loss` 3000009: a scan that began as a zone lost power failed with `58000`, where the ordeal allows no failure |
+
+The `placement` and `zone-loss` seeds are left as they are.
+
+## Fuzzing
+
+Eight targets ran for ten minutes each, among them the new `routines`, `replication` and `manifest_edits`, and four for five. That was 286 million inputs on `a3a542b4`, with no failure. No target reads segments or a whole tablet's log.
+
+## The full check
+
+At a load of 140, `a_full_disk_refuses_rows_and_loses_none` once failed with "writes still succeed". Its overflow tables had all begun to refuse rows, so presumably nothing filled the journals' spare files, and twenty small writes fitted there.
+It then passed 48 runs of 48, and `9aa9dfaa` 32 of 32. It is unchanged.

@@ -1,12 +1,12 @@
 //! Each segment of a load has an id of its own, and one that an earlier version has overwritten counts as lost.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::Arc;
 
-use lg_rows::{Config, Load, LoadKind, RowNumber, Rows, Sorted, Sorter, Target, Unsorted};
+use lg_rows::{Config, Load, LoadKind, Read, RowNumber, Rows, Sorted, Sorter, Target, Unsorted};
+use lg_segment::Limit;
 use lg_types::release::NEWEST;
-use lg_types::{Error, KeyRange, NodeId, SqlState, TabletId};
+use lg_types::{Error, KeyRange, NodeId, Span, SqlState, TabletId};
 use lg_value::{Row, Value};
 
 use crate::cluster::{Cluster, SECOND, TABLE, Table, key};
@@ -20,11 +20,11 @@ async fn start() -> (Cluster, Arc<Load>) {
     (cluster, load)
 }
 
-fn rows(ids: Range<i64>) -> Table {
+fn rows(ids: impl Iterator<Item = i64>) -> Table {
     ids.map(|id| (key(id), vec![Value::Int(id), Value::Int(id), Value::Text(id.to_string())])).collect()
 }
 
-async fn write(load: &Load, target: &Target, ids: Range<i64>) -> Sorted {
+async fn write(load: &Load, target: &Target, ids: impl Iterator<Item = i64>) -> Sorted {
     let mut unsorted = Unsorted::default();
     rows(ids)
         .into_iter()
@@ -93,6 +93,24 @@ async fn a_snapshot_hears_that_a_later_load_has_its_key() {
     adopt(&cluster, &load, &[write(&load, &load.target().unwrap(), 0..10).await]);
     let version = cluster.get(&key(5), Some(snapshot)).await.unwrap();
     assert!(version.row.is_none() && version.newest > snapshot);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_that_is_flushed_during_a_fetch_holds_though_a_load_has_keys_around_it() {
+    let (cluster, load) = start().await;
+    adopt(&cluster, &load, &[write(&load, &load.target().unwrap(), 0..10).await]);
+    cluster.put(5, cluster.now(), None);
+    adopt(&cluster, &load, &[write(&load, &load.target().unwrap(), [-1, 10].into_iter()).await]);
+    let limit = Limit { rows: 100, bytes: usize::MAX, reverse: false };
+    let read = |fetched| {
+        cluster.with(&key(0), |rows| rows.read(&[Span::Range(KeyRange::default())], None, limit, fetched))
+    };
+    let Read::Cold(fetch) = read(None).unwrap() else { panic!("no block should be cached") };
+    let fetched = fetch.run().await.unwrap();
+    cluster.finish(&key(0), cluster.with(&key(0), |rows| rows.flush()).unwrap()).await.unwrap();
+    let Read::Ready(page) = read(Some(&fetched)).unwrap() else { panic!("a flush spoils no fetch") };
+    let keys = Vec::from_iter(page.rows.into_iter().map(|(key, _)| key));
+    assert_eq!(keys, Vec::from_iter((-1..=10).filter(|&id| id != 5).map(key)));
 }
 
 #[tokio::test(start_paused = true)]
