@@ -35,7 +35,7 @@ A gateway that owned no tablet ran under callgrind, with 40 connections and 100 
 | Of one for data | 4,900 | 3,700 |
 | Time outside the kernel over time in it, as two gateways of one cluster on a busy machine | 1.07 | 0.97 |
 
-Then 0.5.0 and `73450cf1` took turns in [the main job](../docs/performance.md#against-050), saturated on an idle Zen 3 machine. Sessions and their spares took 182, 178 and 176 µs an update in 0.5.0,
+Then 0.5.0 and `73450cf1` took turns in [the main job](release-figures.md#before-060-against-050), saturated on an idle Zen 3 machine. Sessions and their spares took 182, 178 and 176 µs an update in 0.5.0,
 and 168, 167 and 182 with the lane. The host was busy in that last run. That build has other changes too, and the one just before the lane was neither counted nor timed.
 Earlier builds of this version had peaked 6 to 11% below 0.5.0 (`f9003223`: 53,900; 58,900; 52,300 against 57,700; 60,400; 62,500). No cause was found. These changes were not counted apart, since a build took nine minutes.
 

@@ -226,3 +226,118 @@ The first column is from another machine of the same kind. There `a3a542b4` did 
 PostgreSQL's writes differed by about a tenth at most between 8 and 16 threads. So `scripts/compare/run` now probes threads too.
 
 The same mistake cost Leasegrid: its probes stopped at 256 clients, and with 1,024 its writes run 1.6 to 2.2 times as fast. It was still gaining there, and more were not tried.
+
+## 0.4.0 at full size
+
+8 nodes with default settings and the generator ran in the lab, on a 32-core AMD EPYC (Zen 3) virtual machine with one disk. The *shipped* program is what `dist/release.sh` built
+from `7b9d288d`, and *plain* is that commit's `cargo build --release`. The shipped program generated all the load. Each run loads 10 million shipments into a fresh cluster, and goes straight on to these trials.
+
+```sh
+many='--connections 3072' alone='--analysts 0 --warmup 3'
+scripts/measure SHIPPED --lab 1gbit "$many --rate 42000 --seconds 60" "$many $alone --saturate --seconds 10" \
+  "$many --rate 20000 --seconds 10" "$alone --rate 2000 --seconds 8" "$many --rate 50000 --seconds 10"
+scripts/measure PLAIN --generator SHIPPED --lab 1gbit "$many --rate 42000 --seconds 15"
+```
+
+**Only one of the three runs had a quiet host.** In the two *busy* ones, the host took five of the 32 cores on average, and more under load.
+No answer was wrong in any run, and no lease was lost.
+
+### Beside joins
+
+| Offered a second | Build, host | Seconds | p50, ms | p99, ms | Renewal p99, ms | Joins' speed against alone, % |
+|--:|---|--:|--:|--:|--:|--:|
+| 20,000 | Shipped, quiet | 10 | 14 | 29 | 13 | 68 |
+| 42,000 | Shipped, quiet | 60 | 15 | 34 | 16 | 44 |
+| 50,000 | Shipped, quiet | 10 | 17 | 36 | 13 | 39 |
+| 42,000 | Plain, quiet | 15 | 20 | 45 | 17 | 27 |
+| 20,000 | Shipped, busy | 10 | 40; 25 | 90; 60 | 34; 94 | 27; 40 |
+| 42,000; it served 36,100 and 29,900 | Shipped, busy | 60 | 8,900; 10,100 | Over 1% failed | 39; 38 | 18; 12 |
+| 50,000; it served 27,700 and 41,700 | Shipped, busy | 10 | 7,900; 2,000 | Over 1% failed; 2,750 | 44; 31 | 15; 17 |
+| 42,000; it served 25,100 | Plain, busy | 15 | 9,900 | Over 1% failed | 47 | 9 |
+| **Goal: 75,000** | | 60, three times | | Under 50: **missed** | Under 200: met | 70: **missed** |
+
+**42,000 a second kept p99 under 50 ms for a minute, once.** The least goal, 50,000, held for 10 s. It was not tried for longer, so it is **not shown** to be met.
+A trial run that chose the rate had a p99 of 46 ms at 42,000 and 49 at 47,000, for 10 s each, with joins at 30 and 32%.
+
+### Updates alone, and joins alone
+
+| The shipped program | Quiet | Busy | Goal |
+|---|--:|--:|--:|
+| Saturated, a second | 72,200 | 33,500; 33,700 | |
+| The nodes' CPU for each, µs | 279 | 397; 405 | Twice the floor: **missed** |
+| 2,000 a second: p50, ms | 4.0 | 5.8; 4.4 | 4: just reached when quiet |
+| The same, the nodes' cores | 6.3 | 5.9; 6.2 | 3: **missed** |
+| A join alone, which shuffles 2.6 GB, s | 0.88 | 0.99; 0.90 | |
+
+The *floor* is a bare program that only sends and syncs the same messages, on loopback. It took 118 µs an update on the busy host, and 81 on a quiet one in earlier runs. An update costs 3.4 times either.
+
+## 0.4.0 against earlier versions
+
+The builds took turns on the same machine, with **1 million shipments,** a tenth of the full size. Cells give the quiet run, and in brackets the two busy ones. Ratios are of the quiet run alone.
+
+```sh
+short='--connections 2048 --warmup 3'
+scripts/measure BUILD --generator SHIPPED --lab 1gbit --shipments 1000000 \
+  "$short --rate 10000 --seconds 6" "$short --saturate --analysts 0 --seconds 5"
+```
+
+| Build | Saturated without joins, a second | CPU for each, µs | 10,000 a second beside joins: p99, ms | A join then, s |
+|---|--:|--:|--:|--:|
+| `first-version` | 13,500 (14,200; 12,300) | 660 (622; 684) | 152 (274; 1,794) | 0.72 (0.88; 1.40) |
+| 0.3.0 | 47,000 (20,300; 21,700) | 401 (576; 554) | 48 (138; 118) | 0.30 (1.36; 0.87) |
+| Plain | 62,600 (30,100; 29,900) | 313 (465; 475) | 27 (74; 67) | 0.20 (0.62; 0.50) |
+| Shipped | 64,400 (29,600; 53,200) | 300 (407; 327) | 34 (69; 53) | 0.26 (0.62; 0.38) |
+| Plain; shipped over `first-version` | 4.6; 4.8 | 0.47; 0.45 | 0.17; 0.22 | 0.28; 0.36 |
+| Plain; shipped over 0.3.0 | 1.33; 1.37 | 0.78; 0.75 | 0.55; 0.71 | 0.67; 0.87 |
+
+A join alone took 0.11 to 0.14 s, against 0.18 to 0.25 in 0.3.0, which meets its goal of being no slower.
+
+## Before 0.6.0: against 0.5.0
+
+Plain release builds of `159d11ca` (0.5.0) and `73450cf1` took turns, three times each, on an otherwise idle 32-core AMD EPYC virtual machine. Each run loads 10 million shipments
+into 8 fresh nodes in the lab, and the second build generates the load. Cells list the runs in order. No answer was wrong, and no lease was lost.
+
+```sh
+many='--connections 3072'
+scripts/measure BUILD --generator NEW --lab 1gbit "$many --rate 35000 --seconds 15" "$many --rate 50000 --seconds 15" \
+  "$many --saturate --analysts 0 --warmup 3 --seconds 8"
+```
+
+| | 0.5.0 | `73450cf1` | Goal |
+|---|--:|--:|--:|
+| 35,000 a second beside joins: p99, ms | 67; 39; 34 | 36; 35; 40 | |
+| Renewal p99 then, ms | 21; 15; 13 | 14; 17; 17 | Under 200 |
+| Joins' speed then, % | 24; 40; 39 | 38; 36; 33 | |
+| 50,000 a second beside joins: p99, ms | 123; 134; 47 | 75; 55; 187 | Under 50: **missed** |
+| Renewal p99 then, ms | 33; 103; 17 | 25; 17; 26 | Under 200 |
+| Joins' speed then, % | 13; 16; 23 | 19; 23; 14 | 70: **missed** |
+| A join alone, s | 0.88; 0.86; 0.87 | 0.87; 0.85; 0.85 | |
+| Saturated without joins, a second | 56,400; 56,600; 58,100 | 59,600; 59,800; 52,700 | |
+| CPU for each then, µs | 374; 370; 363 | 353; 347; 388 | |
+| Saturated through one large node, a second | 13,300; 11,800; 13,100 | 34,200; 35,100; 34,700 | |
+| The host kept the cores waiting, s | 32; 8; 2 | 3; 2; 26 | |
+
+By medians the peak is 5% above 0.5.0's, but the ranges overlap. Each build's run with the longest wait for the host has its highest CPU for an update.
+
+For the one large node, 8 nodes on loopback hold 500,000 shipments, and 1,024 connections all go to the first for 4 s. Each node has the `--threads` that its version takes on 16 cores: 3 and 9.
+
+### Two later builds
+
+Plain builds of `6c18444e` and `9aa9dfaa` took turns in the same way, with the same three trials and 10 million shipments, on a 32-core EPYC (Zen 3) virtual machine. The second generated the load.
+No answer was wrong, and no lease was lost.
+
+| | `6c18444e` | `9aa9dfaa` | Goal |
+|---|--:|--:|--:|
+| 35,000 a second beside joins: p99, ms | 64; 40; 38 | 93; 42; 36 | |
+| Renewal p99 then, ms | 22; 16; 15 | 57; 22; 15 | Under 200 |
+| Joins' speed then, % | 23; 35; 39 | 37; 30; 36 | |
+| 50,000 a second beside joins: p99, ms | 457; 86; 66 | 96; 80; 50 | Under 50: **missed** |
+| Renewal p99 then, ms | 33; 23; 21 | 26; 43; 18 | Under 200 |
+| Joins' speed then, % | 11; 18; 21 | 17; 18; 20 | 70: **missed** |
+| A join alone, s | 0.85; 0.87; 0.86 | 0.86; 0.86; 0.86 | |
+| Saturated without joins, a second | 51,300; 56,300; 60,900 | 57,200; 55,600; 59,200 | |
+| CPU for each then, µs | 404; 368; 336 | 365; 371; 351 | |
+| The host kept the cores waiting, s | 20; 2; 2 | 3; 3; 1 | |
+
+The two cannot be told apart, and both miss the goals. The p99 of 93 ms came on a quiet host, and has no known cause: that run's median second had 44, and its worst 161.
+On this processor, 50,000 a second and joins at 70% would [need 33 cores](the-ceiling-of-joins.md).

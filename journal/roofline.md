@@ -226,7 +226,7 @@ With like waits the two are alike, and a busy host costs either 14 to 20%. So th
 
 ## 0.4.0
 
-This is `7b9d288d`, by [the manual's method](../docs/performance.md#the-main-job-at-full-size). Since `2cd1db75` it has gained [a warm cache of files and seats](long-runs.md),
+This is `7b9d288d`, by [that release's method](release-figures.md#040-at-full-size). Since `2cd1db75` it has gained [a warm cache of files and seats](long-runs.md),
 [cheaper scans](scans-of-written-tables.md) and [paced prefetching](paced-prefetch.md). The shipped program peaked at 72,200 a second, in one quiet run.
 
 | CPU for an update, µs | Shipped at `8e09a34f` | Now | Cores now |
@@ -273,7 +273,7 @@ A check before the builds found the host quiet, and we wrongly took that to last
 
 ## 0.6.0
 
-A plain build takes 351 to 371 µs an update and peaks at 56,000 to 59,000 a second, [at full size](../docs/performance.md#the-current-build). That is where it was.
+A plain build takes 351 to 371 µs an update and peaks at 56,000 to 59,000 a second, [at full size](../docs/performance.md#the-main-job). That is where it was.
 At 50,000 a second everything but joins takes 26 of 32 cores, and joins would need 6.8 more. At 40,000, nine of 24 are calls to send and receive.
 [The ceiling](the-ceiling-of-joins.md) has the profiles, and bounds the changes that were left at about two cores together.
 

@@ -98,7 +98,7 @@ That could be all of the difference from 0.5.0. We read the changes to cuts and 
 
 ## Two builds on fewer rows
 
-Plain builds of `6c18444e` and `3d8c92a4` took turns three times on an EPYC (Zen 3), by [the usual method](../docs/performance.md#against-050) but with `--shipments 3000000`, 8 s at each rate, and 5 s saturated after `--warmup 2`.
+Plain builds of `6c18444e` and `3d8c92a4` took turns three times on an EPYC (Zen 3), by [the usual method](release-figures.md#before-060-against-050) but with `--shipments 3000000`, 8 s at each rate, and 5 s saturated after `--warmup 2`.
 No answer was wrong, and no lease was lost. The host was busy during the first pair.
 
 | | `6c18444e` | `3d8c92a4` |
@@ -114,7 +114,7 @@ No answer was wrong, and no lease was lost. The host was busy during the first p
 | CPU for each then, µs | 412; 363; 317 | 380; 327; 344 |
 | The host kept the cores waiting, s | 102; 3; 1 | 49; 1; 1 |
 
-The two cannot be told apart. [Runs at full size](../docs/performance.md#the-current-build) have replaced these.
+The two cannot be told apart. [Runs at full size](release-figures.md#two-later-builds) have replaced these.
 
 ## Wrong guesses
 
