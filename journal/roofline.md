@@ -273,8 +273,22 @@ A check before the builds found the host quiet, and we wrongly took that to last
 
 ## 0.6.0
 
-A plain build takes 351 to 371 µs an update and peaks at 56,000 to 59,000 a second, [at full size](../docs/performance.md#the-main-job). That is where it was.
-At 50,000 a second everything but joins takes 26 of 32 cores, and joins would need 6.8 more. At 40,000, nine of 24 are calls to send and receive.
+A plain build takes 310 to 337 µs an update and peaks at 62,000 to 66,000 a second, [at full size](../docs/performance.md#the-main-job). That is 4.3 times the floor, and level with 0.5.0 in the same rounds.
+The shipped program takes 275 to 293 µs, or 3.8 times. A minute at 50,000 beside joins had a p99 under 50 ms in one plain run of three, and in two shipped ones.
+
+| Cores, in three runs | Plain, saturated | Shipped | Plain, 50,000 beside joins | Shipped |
+|---|--:|--:|--:|--:|
+| Core threads, of 8 | 7.9 | 7.8–7.9 | 7.9 | 7.9 |
+| Sessions' threads, of 8 | 7.9 | 7.7–7.8 | 7.7–7.8 | 7.4 |
+| Their spare threads | 1.9–2.4 | 1.6–2.1 | 0.9–1.4 | 0.5 |
+| Threads named `worker` | 2.0–2.3 | 2.0–2.1 | 2.1 | 2.0 |
+| Joins | | | 1.2–2.0 | 2.4–2.6 |
+| The generator, a plain build | 6.7–7.0 | 7.3–7.5 | 6.1–6.3 | 6.4 |
+
+The core threads are full in every case, and the generator nearly so at the shipped program's peak. The plain run with a p99 of 379 ms began with [a backlog](sudden-load.md) that lasted into its fourth measured second.
+A join alone takes 6% longer than in 0.5.0, probably for its [longer stretches](a-cheaper-join.md).
+
+The rest is from [earlier builds of this version](release-figures.md#two-later-builds). At 50,000 a second everything but joins takes 26 of 32 cores, and joins would need 6.8 more. At 40,000, nine of 24 are calls to send and receive.
 [The ceiling](the-ceiling-of-joins.md) has the profiles, and bounds the changes that were left at about two cores together.
 
 On a quiet host at 50,000, the median second's p99 is 49 to 58 ms. So the miss is in every second, and not only in a backlog. Single seconds reached 189 ms, and we did not trace them.
