@@ -1,6 +1,6 @@
 # Checks before 0.6.0
 
-Run by someone who wrote none of the code, on 32 shared cores. Builds had overflow checks, or were quick ones. No run lost data or gave a wrong answer.
+The first four sections were run by a model that wrote none of the code, and all on 32 shared cores. Builds had overflow checks, or were quick ones. No run lost data. One of [the simulator's](#the-simulator) gave a wrong answer.
 `67a6b5b9` lacks the last changes to reads by index and to writes under a token. `db6cffb1` has them.
 
 ## `tests/faults/long`
