@@ -67,7 +67,7 @@ spec:
       # A Secret would put every node's key on every machine, so each gets its own on its volume.
       initContainers:
         - name: secrets
-          image: &image leasegrid:0.6.0
+          image: &image leasegrid:0.7.0
           workingDir: /var/lib/leasegrid
           command: [sh, -c, "until [ -d secrets ]; do sleep 1; done; chmod -R go= secrets"]
           securityContext: &restricted

@@ -16,9 +16,9 @@ use crate::{Error, error};
 pub type Version = u8;
 
 /// This release's own version.
-pub const NEWEST: Version = 6;
+pub const NEWEST: Version = 7;
 /// The oldest that it can write. Older data still opens, once every node has stopped.
-pub const OLDEST: Version = 5;
+pub const OLDEST: Version = 6;
 /// A made-up next version, which lets tests upgrade before there is a real one. Only [`Release::rehearsal`] speaks it.
 pub const REHEARSAL: Version = NEWEST + 1;
 
