@@ -3,8 +3,8 @@ their numbers, which it counts up. As in PostgreSQL 18, it must get nothing of t
 pg_views instead."""
 
 import os
-import sys
 import re
+import sys
 
 import psycopg
 from lib import cluster, verdict

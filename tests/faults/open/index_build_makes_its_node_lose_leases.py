@@ -75,7 +75,9 @@ async def main() -> int:
 
     holders = [(node, await connect(node)) for node in (builder, other) * (len(keys) // 2)]
     building, watcher = await connect(builder), await connect(other)
-    await asyncio.gather(*(conn.q(f"SELECT lease_acquire('wide', {key})") for (_, conn), key in zip(holders, keys)))
+    await asyncio.gather(
+        *(conn.q(f"SELECT lease_acquire('wide', {key})") for (_, conn), key in zip(holders, keys, strict=False))
+    )
     tasks = [asyncio.create_task(hold(*holder)) for holder in holders]
     if not CONTROL:
         building.send("CREATE INDEX ON wide (c0)")

@@ -3,8 +3,8 @@ the role logs in twice elsewhere. Once the node has woken, at most two sessions 
 turn, so at least two of them do not keep the count. CONTROL=1 pauses no node."""
 
 import os
-import sys
 import signal
+import sys
 import time
 
 import psycopg
