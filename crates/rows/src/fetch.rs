@@ -31,6 +31,8 @@ pub struct Fetched {
     /// Of the state that it was read from.
     pub(crate) unflushed: u64,
     newest: Timestamp,
+    /// The snapshot that it was for, if that is from before the last load. Its state then lacks rows that no memtable has.
+    until: Option<Timestamp>,
     spans: Vec<Span>,
     limit: Limit,
     /// The part of the spans that was not reached.
@@ -39,7 +41,13 @@ pub struct Fetched {
 }
 
 impl Fetch {
-    pub(crate) fn new(rows: &Rows, state: &State, spans: Vec<Span>, mut limit: Limit) -> Fetch {
+    pub(crate) fn new(
+        rows: &Rows,
+        state: &State,
+        at: Timestamp,
+        spans: Vec<Span>,
+        mut limit: Limit,
+    ) -> Fetch {
         // Deletions count against the limit at the stores, so a long stretch of them needs a higher one.
         if spans.iter().any(|span| matches!(span, Span::Range(_))) {
             let mut files = state.manifest.row_segments().flat_map(|segment| segment.files.iter());
@@ -49,7 +57,9 @@ impl Fetch {
         }
         let (lineage, unflushed, newest) =
             ((rows.lineage, rows.adopted_at), state.unflushed, state.manifest.newest);
-        let fetched = Fetched { lineage, unflushed, newest, spans, limit, rest: None, entries: Vec::new() };
+        let until = Some(at).filter(|&at| at < rows.adopted_at);
+        let fetched =
+            Fetched { lineage, unflushed, newest, until, spans, limit, rest: None, entries: Vec::new() };
         Fetch { storage: rows.storage.clone(), runs: state.manifest.runs.clone(), fetched }
     }
 
@@ -64,8 +74,8 @@ impl Fetch {
         spans: Vec<Span>,
         limit: Limit,
     ) -> Fetch {
-        let (lineage, unflushed, newest, rest, entries) = Default::default();
-        let fetched = Fetched { lineage, unflushed, newest, spans, limit, rest, entries };
+        let (lineage, unflushed, newest, until, rest, entries) = Default::default();
+        let fetched = Fetched { lineage, unflushed, newest, until, spans, limit, rest, entries };
         Fetch { storage, runs, fetched }
     }
 
@@ -140,7 +150,7 @@ impl Fetched {
     pub(crate) fn suits(&self, rows: &Rows, at: Timestamp) -> bool {
         self.lineage == (rows.lineage, rows.adopted_at)
             && self.unflushed >= rows.kept_from
-            && self.newest <= at
+            && (self.newest..=self.until.unwrap_or(at)).contains(&at)
     }
 
     fn span_at(&self, key: &Key) -> Option<&Span> {

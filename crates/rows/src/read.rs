@@ -57,7 +57,7 @@ impl Rows {
     pub fn get(&self, key: &Key, at: Option<Timestamp>, fetched: Option<&Fetched>) -> Result<Read<Version>> {
         let view = self.view(at, fetched)?;
         let limit = Limit { rows: 1, bytes: usize::MAX, reverse: false };
-        let cold = || Read::Cold(Fetch::new(self, view.state, vec![Span::Key(key.clone())], limit));
+        let cold = || Read::Cold(Fetch::new(self, view.state, view.at, vec![Span::Key(key.clone())], limit));
         Ok(view.get(key).map_or_else(cold, Read::Ready))
     }
 
@@ -85,7 +85,7 @@ impl Rows {
                 let later = spans.map(|(_, span)| span).take(limit.rows.clamp(16, MAX_KEYS)).filter(is_cold);
                 let mut cold: Vec<Span> = [span].into_iter().chain(later).cloned().collect();
                 cold.sort_by(|a, b| a.start().cmp(b.start()));
-                return Ok(Read::Cold(Fetch::new(self, view.state, cold, limit)));
+                return Ok(Read::Cold(Fetch::new(self, view.state, view.at, cold, limit)));
             }
         }
         Ok(Read::Ready(Page { deleted: filling.keys - filling.page.rows.len(), ..filling.page }))
@@ -108,7 +108,7 @@ impl Rows {
         Ok((changed, next))
     }
 
-    /// When the row before the present one at `key` was deleted, as far as the versions in memory tell.
+    /// When the row before the present one at `key` was deleted, if that was after [`Rows::newest_forgotten`].
     pub fn replaced_at(&self, key: &Key) -> Timestamp {
         let (mut is_live, mut deleted) = (false, Timestamp::MIN);
         for generation in self.memtables.iter().skip_while(|generation| !generation.has_deletions) {

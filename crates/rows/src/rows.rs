@@ -209,7 +209,7 @@ impl Rows {
     }
 
     /// At or above the last write of every key that is in none of the memtables.
-    pub(crate) fn newest_forgotten(&self) -> Timestamp {
+    pub fn newest_forgotten(&self) -> Timestamp {
         self.oldest_snapshot().max(self.adopted_at)
     }
 

@@ -57,9 +57,9 @@ impl Tablet {
     }
 
     pub fn replaced_by(&self, key: &Key, may_have_row: bool) -> Timestamp {
-        // The rows know of its own deletes.
-        let inherited =
-            if may_have_row { self.deletes.bound(key).min(self.opened_at) } else { Timestamp::MIN };
-        inherited.max(self.rows.replaced_at(key)).max(self.refills.visible.bound(key))
+        // Only the deletes after this are sure to be among the versions in memory.
+        let forgotten = self.opened_at.max(self.rows.newest_forgotten());
+        let earlier = if may_have_row { self.deletes.bound(key).min(forgotten) } else { Timestamp::MIN };
+        earlier.max(self.rows.replaced_at(key)).max(self.refills.visible.bound(key))
     }
 }

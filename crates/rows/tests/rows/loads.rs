@@ -114,6 +114,22 @@ async fn a_deletion_that_is_flushed_during_a_fetch_holds_though_a_load_has_keys_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_fetch_from_before_a_load_suits_no_later_snapshot() {
+    let (cluster, load) = start().await;
+    adopt(&cluster, &load, &[write(&load, &load.target().unwrap(), 0..10).await]);
+    let before = cluster.now();
+    adopt(&cluster, &load, &[write(&load, &load.target().unwrap(), 10..20).await]);
+    let limit = Limit { rows: 100, bytes: usize::MAX, reverse: false };
+    let read = |at, fetched| {
+        cluster.with(&key(0), |rows| rows.read(&[Span::Range(KeyRange::default())], at, limit, fetched))
+    };
+    let Read::Cold(fetch) = read(Some(before), None).unwrap() else { panic!("no block should be cached") };
+    let fetched = fetch.run().await.unwrap();
+    assert!(matches!(read(Some(before), Some(&fetched)), Ok(Read::Ready(page)) if page.rows.len() == 10));
+    assert!(!matches!(read(None, Some(&fetched)), Ok(Read::Ready(page)) if page.rows.len() < 20));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_merge_keeps_a_load_that_was_adopted_after_a_neighbour_had_flushed_later_rows() {
     let (cluster, load) = start().await;
     cluster.split_last(50);

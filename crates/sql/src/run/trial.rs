@@ -34,6 +34,7 @@ pub(super) struct Trial<'a> {
     /// The last round of each recursion that is under way.
     pub working: Vec<(usize, Vec<Values>)>,
     pub read_ahead: Option<ReadAhead>,
+    /// Of a walk that may never come. Only [`Trial::foresee`] takes it, having checked whose it is.
     pub foresight: Option<Foresight>,
 }
 

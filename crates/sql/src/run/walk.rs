@@ -10,6 +10,7 @@ use lg_txn::{Isolation, Reading};
 use lg_types::{HashMap, HashSet, Key, Result, Span, shrunk};
 use lg_value::{Row, Unread, Value, key};
 
+use super::foresight::Foresight;
 use super::lookup::find;
 use super::shortcut::Tagged;
 use super::trial::{Stop, Trial, Tried};
@@ -104,23 +105,22 @@ impl Trial<'_> {
             && let [Span::Key(entry)] = &spans[..]
             && self.reads_twice(walk)
         {
-            self.foresight = None;
             let (page, mut joined) = (self.by_unique(walk, index, entry).await?, Vec::new());
             self.join_page(walk, &page, (*tag, row), &mut joined)?;
             return self.after(walk, joined).await;
         }
-        self.foresight = self.foresee(walk, &each);
+        let foresight = &mut self.foresee(walk, &each);
         if let Some(enough) = &walk.enough {
-            return self.search(walk, enough, each, rows).await;
+            return self.search(walk, enough, each, rows, foresight).await;
         }
         let (pages, places) = match &walk.too_large {
             None if walk.distinct.is_some() => self.read_distinct(walk, each).await?,
-            None => self.read_whole(walk, each).await?,
+            None => self.read_whole(walk, each, foresight).await?,
             Some(too_large) if too_large.load(Relaxed) => return Err(Stop::Hopeless),
             Some(too_large) => {
                 let (allowed, tiny) = (self.allowed, self.spent + shrunk(TINY_TABLE, 8));
                 self.allowed = allowed.min(tiny);
-                let read = self.read_whole(walk, each).await;
+                let read = self.read_whole(walk, each, foresight).await;
                 self.allowed = allowed;
                 if matches!(read, Err(Stop::Spent)) && tiny <= allowed {
                     too_large.store(true, Relaxed);
@@ -132,7 +132,8 @@ impl Trial<'_> {
         // Rows that share a page multiply it.
         let made: usize = places.iter().map(|&place| pages[place].len()).sum();
         self.spend(made.saturating_sub(pages.iter().map(Vec::len).sum())).await?;
-        let (pages, mut joined) = (self.stored_rows(walk, pages).await?, Vec::with_capacity(made));
+        let (pages, mut joined) =
+            (self.stored_rows(walk, pages, foresight.take()).await?, Vec::with_capacity(made));
         for ((tag, row), place) in rows.iter().zip(places) {
             self.join_page(walk, &pages[place], (*tag, row), &mut joined)?;
         }
@@ -184,8 +185,8 @@ impl Trial<'_> {
                 return Ok(page);
             }
         }
-        let (entries, _) = self.read_whole(walk, vec![vec![Span::Key(entry.clone())]]).await?;
-        let page = self.stored_rows(walk, entries).await?.pop().unwrap_or_default();
+        let (entries, _) = self.read_whole(walk, vec![vec![Span::Key(entry.clone())]], &mut None).await?;
+        let page = self.stored_rows(walk, entries, None).await?.pop().unwrap_or_default();
         self.session.node.hints.set(index, entry, page.first().map(|(key, _)| key));
         Ok(page)
     }
@@ -193,7 +194,7 @@ impl Trial<'_> {
     async fn read_distinct(&mut self, walk: &Walk, each: Vec<Vec<Span>>) -> Tried<(Vec<Page>, Vec<usize>)> {
         let (name, allowance) = (hints::hash((storage(walk).id, walk.distinct, &each)), self.too_many());
         (!self.session.node.hints.has_outrun(name, allowance)).then_some(()).ok_or(Stop::Spent)?;
-        let read = self.read_whole(walk, each).await;
+        let read = self.read_whole(walk, each, &mut None).await;
         if matches!(read, Err(Stop::Spent)) {
             self.session.node.hints.note_outrun(name, allowance);
         }
@@ -201,7 +202,12 @@ impl Trial<'_> {
     }
 
     /// Every row or entry in each list of spans. Equal lists share a page, so it also says which page each has.
-    async fn read_whole(&mut self, walk: &Walk, each: Vec<Vec<Span>>) -> Tried<(Vec<Page>, Vec<usize>)> {
+    async fn read_whole(
+        &mut self,
+        walk: &Walk,
+        each: Vec<Vec<Span>>,
+        foresight: &mut Option<Foresight>,
+    ) -> Tried<(Vec<Page>, Vec<usize>)> {
         let storage = storage(walk);
         let fits = |own: &mut ReadAhead| {
             walk.distinct.is_none()
@@ -236,7 +242,7 @@ impl Trial<'_> {
         let mut scans = self.open(walk, distinct).await?;
         while let open @ 1.. = scans.iter().filter(|scan| !scan.is_finished()).count() {
             for (page, more) in
-                pages.iter_mut().zip(self.next_pages(walk, &mut scans, usize::MAX, open).await?)
+                pages.iter_mut().zip(self.next_pages(walk, &mut scans, usize::MAX, open, foresight).await?)
             {
                 page.extend(more);
             }
@@ -251,6 +257,7 @@ impl Trial<'_> {
         enough: &Enough,
         each: Vec<Vec<Span>>,
         rows: Vec<Tagged>,
+        foresight: &mut Option<Foresight>,
     ) -> Tried<Vec<Tagged>> {
         let (mut open, mut lists, mut done) = (Vec::new(), Vec::new(), Vec::new());
         for (of, spans) in each.into_iter().enumerate() {
@@ -265,9 +272,9 @@ impl Trial<'_> {
         let most_wanted = open.iter().map(|search| search.wanted).max().unwrap_or_default();
         let mut length = most_wanted.saturating_add(usize::from(!enough.ties.is_empty()));
         while !open.is_empty() {
-            let pages = self.next_pages(walk, &mut scans, length, open.len()).await?;
+            let pages = self.next_pages(walk, &mut scans, length, open.len(), foresight).await?;
             let mut joined = Vec::new();
-            for (place, page) in self.stored_rows(walk, pages).await?.iter().enumerate() {
+            for (place, page) in self.stored_rows(walk, pages, foresight.take()).await?.iter().enumerate() {
                 self.join_page(walk, page, (place, &rows[open[place].of].1), &mut joined)?;
             }
             self.after(walk, joined).await?.into_iter().for_each(|(place, row)| open[place].found.push(row));
@@ -325,16 +332,15 @@ impl Trial<'_> {
         scans: &mut [lg_txn::Scan],
         length: usize,
         open: usize,
+        foresight: &mut Option<Foresight>,
     ) -> Tried<Vec<Page>> {
         // An entry may cost its row as well.
         let cost = 1 + usize::from(self.reads_twice(walk));
         let share = self.too_many().div_ceil(open * cost);
         let leap = shrunk(LEAP, 2);
         let length = walk.distinct.map_or(length, |_| leap).min(share);
-        let mut foresight = self.foresight.take();
-        let foreseen = self.read_foreseen(&mut foresight);
+        let foreseen = self.read_foreseen(foresight);
         let mut pages = self.session.txn.next_pages_beside(storage(walk), scans, length, foreseen).await?;
-        self.foresight = foresight;
         let read: usize = pages.iter().map(Vec::len).sum();
         *self.rows_read += read;
         self.spend(read * cost + bulk(pages.iter().flatten())).await?;
@@ -351,7 +357,12 @@ impl Trial<'_> {
     }
 
     /// Puts each row in the place of its index entry.
-    async fn stored_rows(&mut self, walk: &Walk, mut pages: Vec<Page>) -> Tried<Vec<Page>> {
+    async fn stored_rows(
+        &mut self,
+        walk: &Walk,
+        mut pages: Vec<Page>,
+        foresight: Option<Foresight>,
+    ) -> Tried<Vec<Page>> {
         if let Some(index) = &walk.access.index {
             if !self.reads_twice(walk) {
                 for entry in pages.iter_mut().flatten() {
@@ -363,7 +374,7 @@ impl Trial<'_> {
                 *key = index.row_key(entry)?;
             }
             let keys = pages.iter().flatten().map(|(key, _)| key.clone()).collect();
-            let rows = self.listed_rows(walk, keys).await?;
+            let rows = self.listed_rows(walk, keys, foresight).await?;
             if self.session.txn.has_loaded_new_keys(walk.table.id) {
                 for (key, entry) in pages.iter().flatten() {
                     if let Some(row) = find(&rows, key)
@@ -381,8 +392,12 @@ impl Trial<'_> {
     }
 
     /// The rows that its entries list, in key order. Only those that were not foreseen take another round.
-    async fn listed_rows(&mut self, walk: &Walk, mut keys: Vec<Key>) -> Tried<Page> {
-        let mut foresight = self.foresight.take();
+    async fn listed_rows(
+        &mut self,
+        walk: &Walk,
+        mut keys: Vec<Key>,
+        mut foresight: Option<Foresight>,
+    ) -> Tried<Page> {
         keys.sort_unstable();
         let mut rows = foresight.as_mut().map_or(Ok(Page::new()), |own| own.take_rows(&keys))?;
         keys.retain(|key| find(&rows, key).is_none());

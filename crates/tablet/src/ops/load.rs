@@ -186,6 +186,10 @@ impl Tablet {
     /// For a prepare that has committed, in the record that says so.
     pub(super) fn adopt(&mut self, holder: Holder, loads: &[Loaded], at: Timestamp) {
         loads.iter().for_each(|loaded| self.rows.adopt(loaded, at));
+        // An owner does not know the keys of a load.
+        if loads.iter().any(Loaded::deletes_any) {
+            self.deletes.complete_after = self.deletes.complete_after.max(at);
+        }
         self.log_manifest();
         // Its other writes may take longer to show, so from now on every reader waits.
         self.locks.set_term(holder, Term::Pinned { at: Timestamp::MIN, prepared: true });
