@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use lg_lease::Holder;
 use lg_rows::{Read as Cached, Version};
-use lg_types::{Error, Key, KeyRange, Span, Timestamp, Token, TxnId};
+use lg_types::{Error, Key, KeyRange, Mode, Span, Timestamp, Token, TxnId};
 use lg_value::{Row, Value};
 
 use super::{Want, check_count, no_layout};
@@ -86,6 +86,11 @@ impl Serve for Glance {
 impl LockFirst {
     /// Whether the candidate is worth leasing.
     fn is_unchanged(&self, tablet: &Tablet, key: &Key, values: &[Value], arrived: Timestamp) -> Step<bool> {
+        let span = Span::Key(key.clone());
+        // Nobody else can have changed a row that it keeps, and the values may be unsaved ones of its own.
+        if tablet.locks.claim_on(Holder::Txn(self.txn), &span, Mode::Shared).is_some() {
+            return Ok(true);
+        }
         let layout = tablet.ledger.layout.as_ref().ok_or_else(no_layout)?;
         if self.columns.iter().any(|&column| column >= layout.columns.len()) {
             return Err(Error::internal("a candidate has a column that its table lacks").into());
@@ -95,7 +100,6 @@ impl LockFirst {
             let mut read = self.columns.iter().zip(values);
             read.any(|(&column, value)| layout.get(&row, column).is_ok_and(|own| own != *value))
         };
-        let span = Span::Key(key.clone());
         tablet.await_prepared(&span, arrived, |batch| batch.rows_in(&span).any(differs))?;
         if tablet.is_being_taken(&span, differs) {
             return Ok(false);
@@ -122,7 +126,6 @@ impl Serve for LockFirst {
         {
             let span = Span::Key(key.clone());
             tablet.check_inside(std::iter::once(&span))?;
-            // What it holds, it may have changed itself.
             let is_own = tablet.locks.claim_on(Holder::Txn(self.txn), &span, self.mode).is_some();
             let is_wanted = !is_own && self.is_unchanged(tablet, key, values, arrived)?;
             if is_wanted {

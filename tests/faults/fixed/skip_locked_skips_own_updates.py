@@ -7,10 +7,11 @@ import os
 import sys
 
 import psycopg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 CONTROL = bool(os.environ.get("CONTROL"))
-with cluster("--memory-mib 256 --row-cache-mib 16") as c, psycopg.connect(c.url(1), autocommit=True) as db:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.connect(c.url(1), autocommit=True) as db:
     db.execute(f"""CREATE TABLE jobs (id int PRIMARY KEY, state text);
         CREATE TABLE attempts (id int PRIMARY KEY, job int {"" if CONTROL else "REFERENCES jobs"});
         INSERT INTO jobs VALUES (1, 'scheduled'), (2, 'scheduled')""")
