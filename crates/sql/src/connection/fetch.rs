@@ -64,8 +64,9 @@ impl Connection {
             return Err(no_rows(name));
         };
         self.check_basis(output, 0).await?;
-        // All that is left need not be read yet, since the cursor has no more use for it.
-        let (more, basis) = (output.more.take_if(|_| count.is_none()), output.basis.clone());
+        // All that is left need not be read yet, since the cursor has no more use for it. Locks and calls cannot wait.
+        let (more, basis) =
+            (output.more.take_if(|stream| count.is_none() && !stream.has_effects()), output.basis.clone());
         let rows = self.read_rows(output, count.map_or(ALL, |count| count as usize)).await?;
         cursor.is_on_row = Some(rows.len() as u64) == count;
         self.session.portals.put_back(name, cursor);

@@ -98,6 +98,15 @@ impl Executor<'_> {
         let table = Name::full(&old.writing.stored.table.name, &self.session.searched_catalog());
         let (new, new_columns) =
             self.plan_copy(&table, &Vec::from_iter(columns.iter().map(|(name, _)| name.clone())))?;
-        if new_columns == *columns { Ok(new) } else { Err(changed_definition()) }
+        // Without a list of columns, its data goes by their places.
+        let places = |insert: &Insert| {
+            let all = &insert.writing.stored.table.columns;
+            Vec::from_iter(columns.iter().map(|(name, _)| all.iter().position(|own| own.name == *name)))
+        };
+        if new_columns == *columns && places(&new) == places(old) {
+            Ok(new)
+        } else {
+            Err(changed_definition())
+        }
     }
 }

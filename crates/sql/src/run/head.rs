@@ -29,6 +29,15 @@ pub(super) struct Head {
 }
 
 impl Head {
+    /// Each run takes the transaction's writes as they are then.
+    pub fn sees_later_writes(&self) -> bool {
+        self.engine.is_none() && self.length.is_some()
+    }
+
+    fn rewind(&mut self) {
+        self.given.values_mut().for_each(|(_, repeated)| *repeated = 0);
+    }
+
     fn unrepeated(&mut self, mut rows: Vec<Values>) -> Vec<Values> {
         let remembers = self.engine.is_none();
         rows.retain(|row| {
@@ -95,18 +104,25 @@ impl Executor<'_> {
         Ok(Some((Box::new(head), seen)))
     }
 
+    /// Starts its last run.
+    pub(super) async fn hand_to_engine(&mut self, head: &mut Head) -> Result<()> {
+        head.rewind();
+        head.engine = Some(self.start_query(&head.part, &head.execution).await?.0);
+        Ok(())
+    }
+
     pub(super) async fn next_of_head(&mut self, head: &mut Head) -> Result<Option<Vec<Values>>> {
         if let (None, Some(length), Some((param, shortcut))) = (&head.engine, head.length, &head.part.head) {
-            head.given.values_mut().for_each(|(_, repeated)| *repeated = 0);
             limit(&mut head.execution, *param, length);
             // An insert may have written since the last run.
             if self.may_bypass()
                 && let Some(rows) = self.try_shortcut(shortcut, &head.execution).await?
             {
+                head.rewind();
                 head.length = (rows.len() == length).then(|| length.saturating_mul(GROWTH));
                 return Ok(Some(head.unrepeated(rows)));
             }
-            head.engine = Some(self.start_query(&head.part, &head.execution).await?.0);
+            self.hand_to_engine(head).await?;
         }
         let Some(engine) = &mut head.engine else { return Ok(None) };
         Ok(engine.next().await?.map(|rows| head.unrepeated(rows)))

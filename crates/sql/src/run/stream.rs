@@ -112,8 +112,16 @@ impl Stream {
 
     /// Whether its later rows would show what this transaction writes meanwhile.
     pub fn sees_later_writes(&self) -> bool {
-        matches!(&self.progress.origin, Origin::Lookup(cursor) if cursor.sees_later_writes())
-            || self.pipeline.lock().is_some() && self.progress.earlier_writes.is_none()
+        let rereads = match &self.progress.origin {
+            Origin::Lookup(cursor) => cursor.sees_later_writes(),
+            Origin::Head(head, _) => head.sees_later_writes(),
+            Origin::Values(_)
+            | Origin::Query(..)
+            | Origin::Found(_)
+            | Origin::Failed(_)
+            | Origin::Finished => false,
+        };
+        rereads || self.pipeline.lock().is_some() && self.progress.earlier_writes.is_none()
     }
 }
 
@@ -189,6 +197,7 @@ impl Executor<'_> {
         }
         match &mut stream.progress.origin {
             Origin::Lookup(cursor) if cursor.sees_later_writes() => self.read_to_end(cursor).await,
+            Origin::Head(head, _) if head.sees_later_writes() => self.hand_to_engine(head).await,
             _ => Ok(()),
         }
     }
@@ -220,8 +229,9 @@ impl Executor<'_> {
         }
         let demand = progress.demand(0..pipeline.steps.len(), wanted);
         // A client's row limit does not matter if the statement's own is no higher.
-        progress.is_brief =
-            execution.arguments.wanted.is_none() || demand == progress.demand(0..pipeline.steps.len(), ALL);
+        progress.is_brief = !execution.arguments.is_left_open
+            && (execution.arguments.wanted.is_none()
+                || demand == progress.demand(0..pipeline.steps.len(), ALL));
         // A grant would bring rows that were inserted after the snapshot of the statement's other bodies.
         let outright = (pipeline.locked_lookup())
             .filter(|&(lookup, lock)| execution.seen.is_none() && self.leases_outright(lookup, lock, demand));

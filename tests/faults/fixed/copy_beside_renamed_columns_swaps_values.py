@@ -9,7 +9,8 @@ import os
 import struct
 import sys
 
-from lib import ask, cluster, connect, verdict
+from lib import ask, connect, verdict
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 SWAP = "ALTER TABLE orders RENAME net TO old; ALTER TABLE orders RENAME gross TO net; ALTER TABLE orders RENAME old TO gross"
@@ -20,7 +21,7 @@ def message(kind, body):
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16") as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         db = await connect(c, 1)
         await db.q(
             "CREATE TABLE orders (id int PRIMARY KEY, net int, gross int); INSERT INTO orders VALUES (1, 120, 100)"
