@@ -16,4 +16,5 @@ temporary objects holds no lease. It is carried over the others' commits, and th
 
 The schema records its session's pid, which includes the node, and when it connected. Each node looks at its copy of the catalog four times a second, and drops
 the schemas of its own sessions that have ended, also those from before a restart. Any node drops those of a node that has been away for 15 s.
+Only time during which control has confirmed that every few seconds counts, and it asks once more under the catalog's lease.
 A session that outlives that is ended, because its names might now mean permanent tables.

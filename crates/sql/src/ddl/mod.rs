@@ -38,6 +38,7 @@ mod routine;
 mod schema;
 mod sequence;
 mod storage;
+mod sweeper;
 mod table;
 mod temporary;
 mod trigger;
@@ -58,7 +59,8 @@ use lg_types::{Error, Result, SqlState, TableId, error};
 use self::build::Build;
 pub use self::fill::Fill;
 pub use self::rebase::is_temporary;
-pub use self::temporary::{end_temporary_tables, sweep_temporary_schemas};
+pub use self::sweeper::sweep_temporary_schemas;
+pub use self::temporary::end_temporary_tables;
 use crate::driver::{Attempt, Executor};
 use crate::resolve::{Origin, Resolver};
 use crate::run::Output;
@@ -280,6 +282,7 @@ impl Executor<'_> {
         self.session.transaction.fills.clear();
         self.begin_change("a change to the catalog").await?;
         self.session.catch_up_draft().await?;
+        self.session.check_login(&self.session.node.store.known().catalog)?;
         let wait = self.session.patience();
         if let Some(draft) = self
             .session
@@ -315,17 +318,16 @@ pub async fn commit_draft(session: &mut Session, mut draft: Draft) -> Result<()>
             Err(error)
         }
     };
+    let may_be_saved = result.as_ref().err().is_none_or(|error| error.state == SqlState::OUTCOME_UNKNOWN);
+    if may_be_saved && session.temporary.is_some_and(|schema| draft.current.entry(schema).is_some()) {
+        session.temporary_since.get_or_insert(draft.current.version);
+    }
     match &result {
         Ok(unused) => {
-            if session.temporary.is_some_and(|schema| draft.current.entry(schema).is_some()) {
-                session.temporary_since.get_or_insert(draft.current.version);
-            }
             session.node.announce(&draft.base, &draft.current).await;
             retention::after_commit(&session.node, &draft, unused);
         }
-        Err(error) if error.state == SqlState::OUTCOME_UNKNOWN => {
-            session.node.announce(&draft.base, &draft.current).await
-        }
+        Err(_) if may_be_saved => session.node.announce(&draft.base, &draft.current).await,
         Err(_) => draft.abandon(&session.node),
     }
     result.map(drop)
@@ -447,7 +449,9 @@ impl<'a> Editor<'a> {
     async fn read_catalog(&mut self) -> Result<()> {
         if self.session.transaction.draft.is_none() {
             self.session.node.store.initialize().await?;
-            self.catalog = self.session.node.store.refresh().await?.searched_by(self.session.search());
+            let latest = self.session.node.store.refresh().await?;
+            self.session.check_login(&latest)?;
+            self.catalog = latest.searched_by(self.session.search());
             self.before = self.catalog.clone();
         }
         Ok(())
@@ -503,6 +507,7 @@ impl<'a> Editor<'a> {
     }
 
     fn start_draft(&mut self, base: Arc<Catalog>, lease: Lease) -> Result<()> {
+        self.session.check_login(&base)?;
         let (search, transaction) = (self.session.search(), &mut self.session.transaction);
         let is_outdated = |pinned: &Arc<Catalog>| {
             pinned.version != base.version

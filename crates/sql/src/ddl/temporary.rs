@@ -3,32 +3,20 @@
 //! They are ordinary entries, in a schema that only one session can name. So changing them needs no lease on the
 //! catalog's definitions: the draft follows the others' changes until it commits.
 
-use std::collections::BTreeMap;
 use std::slice::from_ref;
-use std::sync::{Arc, Weak};
-use std::time::Duration;
 
-use lg_catalog::{
-    ADMIN, Access, Catalog, Entry, Oid, OnCommit, Privilege, Read, Schema, TEMPORARY_OIDS, TEMPORARY_SCHEMA,
-};
+use lg_catalog::{Access, Entry, Oid, OnCommit, Privilege, Read, Schema, TEMPORARY_OIDS, TEMPORARY_SCHEMA};
 use lg_syntax::ast::{self, Commented, Define, Name, ObjectKind, RelationKind};
-use lg_txn::Wait;
 use lg_types::{Result, error};
-use tokio::time::{Instant, sleep};
 
-use super::{Editor, ahead, destroy};
+use super::{Editor, ahead};
 use crate::driver::Attempt;
 use crate::resolve::{Origin, Resolver};
-use crate::server::Node;
 use crate::session::Session;
-use crate::store;
 use crate::syntax::{Admin, Grant, GrantOn};
 
 /// For one session. Any role may make them, and every node holds their definitions.
 const MAX_OBJECTS: usize = 1000;
-const SWEEP_PERIOD: Duration = Duration::from_millis(250);
-/// A node that was only paused may still have its sessions.
-const PATIENCE_WITH_NODES: Duration = Duration::from_secs(15);
 
 impl Editor<'_> {
     /// Whether it concerns only what is temporary.
@@ -178,50 +166,5 @@ pub async fn end_temporary_tables(session: &mut Session) -> Result<()> {
     let emptied = editor.truncated_together(if has_rows { &emptied } else { &[] }, false)?;
     editor.truncate(emptied, false).await?;
     editor.publish();
-    Ok(())
-}
-
-/// Drops what sessions have left behind: those of this node once they end, and those of a node that stays away.
-pub async fn sweep_temporary_schemas(node: Weak<Node>) {
-    let mut away_since = BTreeMap::new();
-    loop {
-        sleep(SWEEP_PERIOD).await;
-        let Some(node) = node.upgrade() else { return };
-        let (catalog, map) = (node.store.known().catalog.clone(), node.control.map());
-        let is_away = |id| map.nodes.get(&id).is_none_or(|own| !own.state.is_live());
-        away_since.retain(|id, _| is_away(*id));
-        let mut has_ended = |session @ (pid, _)| match crate::activity::node_of(pid) {
-            id if id == node.host.node => node.sessions.get(pid).is_none_or(|own| own.id() != session),
-            id => {
-                is_away(id)
-                    && away_since.entry(id).or_insert_with(Instant::now).elapsed() > PATIENCE_WITH_NODES
-            }
-        };
-        let left = Vec::from_iter(
-            catalog.schemas().filter(|own| own.session.is_some_and(&mut has_ended)).map(|own| own.oid),
-        );
-        if !left.is_empty()
-            && let Err(error) = drop_schemas(&node, &left).await
-        {
-            tracing::debug!(%error, "temporary tables could not be dropped yet");
-        }
-    }
-}
-
-/// Nobody else can be using their tables, so it leases none.
-async fn drop_schemas(node: &Arc<Node>, schemas: &[Oid]) -> Result<()> {
-    let mut txn = node.gateway.session(ADMIN);
-    let old = node.store.lock_version(&mut txn, Wait::Forever).await?;
-    let dropped =
-        Vec::from_iter(schemas.iter().flat_map(|&schema| old.contents(schema).chain(old.entry(schema))));
-    if !dropped.is_empty() {
-        let mut new = Catalog::clone(&old);
-        dropped.iter().for_each(|entry| new.remove(entry.oid()));
-        new.version += 1;
-        store::save(&mut txn, &old, &new).await?;
-        txn.commit().await?;
-        node.announce(&old, &new).await;
-        destroy(node, dropped.into_iter().flat_map(Entry::storage).collect());
-    }
     Ok(())
 }
