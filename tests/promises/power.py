@@ -51,11 +51,6 @@ class Powered(Cluster):
     def node_directory(self, node: int) -> Path:
         return self.directory / f"disk-{node}" / "node"
 
-    def replace_disk(self, node: int, source: Path) -> None:
-        """Unless the copy is synced, the next power cut costs this disk a second time."""
-        super().replace_disk(node, source)
-        subprocess.run(["sync", "--file-system", self.node_directory(node)], check=True)
-
     def shut_down(self) -> None:
         super().shut_down()
         for disk in self.disks.values():
