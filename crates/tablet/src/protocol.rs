@@ -38,6 +38,8 @@ pub trait Op: Serialize + DeserializeOwned + Send + Sync + 'static {
     const METHOD: u16;
     /// It saves what a client brings, which may be of any size.
     const IS_WRITE: bool;
+    /// The highest that it may take. Lists of segments grow with the data, and must not hold up commits or the map.
+    const LANE: Lane;
     type Output: Serialize + DeserializeOwned + Send + 'static;
 }
 
@@ -100,6 +102,11 @@ macro_rules! ops {
         $(impl Op for $op {
             const METHOD: u16 = $method;
             const IS_WRITE: bool = matches!($method, Commit::METHOD | Prepare::METHOD | Apply::METHOD | Acquire::METHOD);
+            const LANE: Lane = match $method {
+                PlanScan::METHOD => Lane::Background,
+                Survey::METHOD | SurveyAll::METHOD => Lane::Exchange,
+                _ => Lane::Lease,
+            };
             type Output = $output;
         })*
     };
@@ -193,6 +200,7 @@ pub trait Groups: Op {}
 impl<O: Groups> Op for Together<O> {
     const METHOD: u16 = TOGETHER | O::METHOD;
     const IS_WRITE: bool = O::IS_WRITE;
+    const LANE: Lane = O::LANE;
     type Output = Vec<Result<O::Output, Refusal>>;
 }
 

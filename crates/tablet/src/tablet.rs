@@ -98,7 +98,7 @@ pub struct Tablet {
     /// The undecided or unsaved writers that may change a row's key.
     pub rekeying: Vec<Holder>,
     pub refills: Refills,
-    /// A new log starts without the versions that tell of them.
+    /// The versions that tell of them leave memory, and a new log or a load has none.
     pub deletes: RecentKeys<512>,
     pub opened_at: Timestamp,
     /// See [`KeyWrites`](crate::protocol::KeyWrites).
@@ -377,9 +377,22 @@ impl Tablet {
         self.saving.appended() - self.flushed_bytes
     }
 
-    /// Whether writers may add to the log, or must wait for stores or for a flush.
+    /// How much log may wait for a flush.
+    pub fn log_limit(&self) -> u64 {
+        (4 * self.flush_after).max(16 << 20)
+    }
+
+    /// Whether requests may add to the log, or must wait for stores or for a flush.
     pub fn has_room(&self) -> bool {
-        let limit = (4 * self.flush_after).max(16 << 20);
+        self.is_within(self.log_limit())
+    }
+
+    /// On full disks only deletes and `DROP TABLE` are saved. They are the way out, so leases cannot use up their room.
+    pub fn has_room_to_write(&self) -> bool {
+        self.is_within(self.log_limit() * if self.cannot_flush { 2 } else { 1 })
+    }
+
+    fn is_within(&self, limit: u64) -> bool {
         self.write_limit.is_none_or(|limit| self.saving.appended() < limit)
             && self.log_growth() < limit
             && (self.saving.log().unsaved_bytes() as u64) < limit / 4

@@ -2,11 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::task::Poll;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, poll};
 use lg_mux::Lane;
 use lg_tablet::protocol::{AreLive, FindLeases, LeaseRef, Op, Release, ReleaseLocal, Renew, Revoke, Window};
 use lg_types::{Key, KeyRange, Result, Span, SqlState, TableId, Timestamp, Token, error, seldom};
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
 use crate::few::FewMap;
@@ -68,18 +72,45 @@ impl Session {
     /// Renews all attached leases and counts them; then fails with `LEASE_LOST` if any had ended.
     pub async fn renew_all(&mut self) -> Result<u64> {
         let all = self.all_attached();
-        let answers = tokio::select! {
+        let (renewed, mut ended) = tokio::select! {
             biased;
-            answers = join_all(all.iter().map(|(table, leases)| self.ask_about(*table, leases, Errand::Renew))) => answers,
+            counted = self.renew_in_parts(&all) => counted?,
             never = self.repeat_renewals(&all) => match never {},
         };
-        let (mut renewed, mut ended) = (0, Vec::from_iter(self.leases.lost_tokens()));
-        for (leases, live) in all.values().zip(answers) {
-            let live = live?;
-            renewed += live.len() as u64;
-            ended.extend(leases.iter().map(|&(_, token)| token).filter(|token| !live.contains_key(token)));
-        }
+        ended.splice(..0, self.leases.lost_tokens());
         if ended.is_empty() { Ok(renewed) } else { Err(lost(&ended)) }
+    }
+
+    /// Returns how many were live, and the others. Each part is a short step for the thread that all sessions share.
+    async fn renew_in_parts(&self, all: &ByTable) -> Result<(u64, Vec<Token>)> {
+        let (mut unsent, mut sent) = (Vec::new(), FuturesUnordered::new());
+        for (&table, leases) in all {
+            unsent.extend(leases.chunks(PART).map(|part| (table, part)));
+        }
+        let (mut renewed, mut ended, mut outcome) = (0, Vec::new(), Ok(()));
+        loop {
+            if let Some((table, part)) = unsent.pop() {
+                sent.push(async move { (part, self.ask_about(table, part, Errand::Renew).await) });
+            }
+            let answer = if unsent.is_empty() { Poll::Ready(sent.next().await) } else { poll!(sent.next()) };
+            match answer {
+                Poll::Ready(Some((part, Ok(live)))) => {
+                    renewed += live.len() as u64;
+                    ended.extend(
+                        part.iter().map(|&(_, token)| token).filter(|token| !live.contains_key(token)),
+                    );
+                }
+                // The other parts are renewed all the same.
+                Poll::Ready(Some((_, Err(error)))) => outcome = outcome.and(Err(error)),
+                Poll::Ready(None) => break,
+                Poll::Pending => {}
+            }
+            if self.leases.count() > PART {
+                yield_now().await;
+            }
+        }
+        ended.sort_unstable();
+        outcome.map(|()| (renewed, ended))
     }
 
     /// The holder cannot renew again until its slowest owner has answered. Its leases at all the others

@@ -7,9 +7,12 @@
 use futures::future::join_all;
 use lg_types::{Result, Span, TableId, Timestamp, Token, seldom};
 
-use crate::explicit::{Errand, SIDE_BY_SIDE};
+use crate::explicit::{Errand, PART, SIDE_BY_SIDE};
 use crate::outwait::{Outwait, is_outage};
 use crate::{LeaseName, Session};
+
+/// So many are released in one round, which is a short step for the thread that all sessions share.
+const BATCH: usize = 8 * PART;
 
 impl Session {
     /// Whether the lease was live.
@@ -48,9 +51,11 @@ impl Session {
         } else if self.leases.statement_writes() {
             self.leases.check_has_any_to_release()?;
         }
-        for (table, leases) in self.all_attached() {
+        let all = self.all_attached();
+        let batches = all.iter().flat_map(|(&table, all)| std::iter::repeat(table).zip(all.chunks(BATCH)));
+        for (table, leases) in Vec::from_iter(batches) {
             let (later, now): (Vec<_>, Vec<_>) =
-                leases.into_iter().partition(|&(_, token)| self.must_defer(table, token));
+                leases.iter().cloned().partition(|&(_, token)| self.must_defer(table, token));
             if !later.is_empty() {
                 let live = Box::pin(self.ask_about(table, &later, Errand::Nothing)).await?;
                 for (span, token) in later {

@@ -292,9 +292,9 @@ impl Gateway {
         let Route { lane, table, .. } = retry.route;
         let Some((now, waited)) = self.start_attempt(retry) else { return Either::Left(ready(Ok(None))) };
         let request = Request { layout: table.version, waited, ..Request::to(tablet, now, op) };
-        let reply = match lane {
+        let reply = match lane.max(O::LANE) {
             Lane::Lease => Either::Left(seldom(|| self.call_renewal(tablet, request))),
-            _ => Either::Right(self.net.call_with_pass(tablet.owner.node, lane, &request)),
+            lane => Either::Right(self.net.call_with_pass(tablet.owner.node, lane, &request)),
         };
         Either::Right(self.answer::<O>(tablet, reply, retry))
     }

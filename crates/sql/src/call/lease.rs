@@ -75,6 +75,12 @@ fn time(value: &Value, name: &str, least: Duration) -> Result<Option<Duration>> 
         .ok_or_else(|| error!(INVALID_PARAMETER_VALUE, "{name} must be between {least:?} and 24 hours"))
 }
 
+/// It needs memory only briefly, and in proportion to leases that were charged. Others may have used up the budget.
+async fn on_all_leases<T>(work: impl Future<Output = T>) -> T {
+    let mut work = Box::pin(work);
+    std::future::poll_fn(|context| lg_memory::uncharged(|| work.as_mut().poll(context))).await
+}
+
 impl Request {
     fn is_try(&self) -> bool {
         matches!(self.call, Call::TryAcquire | Call::TryAcquireRange)
@@ -233,10 +239,10 @@ impl Executor<'_> {
             (Call::Renew, Some(name)) => self.session.txn.renew(name).await.map(|()| Value::Bool(true)),
             (Call::Release, Some(name)) => self.session.txn.release(name).await.map(Value::Bool),
             (Call::Renew, None) => {
-                self.on_all_leases().await.renew_all().await.map(|count| Value::Int(count as i64))
+                on_all_leases(self.session.txn.renew_all()).await.map(|count| Value::Int(count as i64))
             }
             (Call::Release, None) => {
-                self.on_all_leases().await.release_all().await.map(|count| Value::Int(count as i64))
+                on_all_leases(self.session.txn.release_all()).await.map(|count| Value::Int(count as i64))
             }
             (_, Some(LeaseName::Keyed(table, key, token))) => {
                 if self.attempt.alone && self.attempt.has_one_row {
@@ -253,11 +259,6 @@ impl Executor<'_> {
             }
             _ => Err(Error::internal("lease_use() names no lease")),
         }
-    }
-
-    async fn on_all_leases(&mut self) -> &mut lg_txn::Session {
-        self.session.venue.heavy_if_rows(self.session.txn.leases.count() / 4).await;
-        &mut self.session.txn
     }
 
     pub(super) async fn revoke(&mut self, request: &Request) -> Result<Value> {

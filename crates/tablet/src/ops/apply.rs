@@ -145,7 +145,7 @@ impl Serve for Apply {
         }
         self.under.iter().try_for_each(|hold| tablet.act_under(txn, hold))?;
         let fence = tablet.fence_of(holder, &self.key)?;
-        tablet.await_room(progress)?;
+        tablet.await_room(Tablet::has_room_to_write, progress)?;
         let row = ready(tablet.rows.get(&self.key, None, progress.fetched.as_deref())?)?.row;
         let mut ride =
             Ride { leader: holder, fence, row, changed: false, refills: false, versions: Vec::new() };

@@ -73,7 +73,7 @@ impl Tablet {
         let slice = first_slice(&writes.rows[progress.cursor..]);
         let last_slice = progress.cursor + slice.len() == writes.rows.len();
         if last_slice && !writes.is_empty() {
-            self.await_room(progress)?;
+            self.await_room(Tablet::has_room_to_write, progress)?;
         }
         if progress.cursor == 0 && !writes.takes.is_empty() {
             self.take_owed(txn, writes, at, progress)?;

@@ -144,7 +144,7 @@ impl Serve for Count {
             tablet.end_unless_pinned(self.txn);
             return Ok((stored, After::Confirmed));
         };
-        tablet.await_room(progress)?;
+        tablet.await_room(Tablet::has_room, progress)?;
         Ok((Some(self.save(tablet, values, from, streak, at)?), After::Saved))
     }
 

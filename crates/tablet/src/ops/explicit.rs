@@ -222,7 +222,7 @@ impl Serve for Acquire {
             self.hold(tablet, progress.cursor, want, progress)?;
             progress.cursor += 1;
         }
-        tablet.await_room(progress)?;
+        tablet.await_room(Tablet::has_room, progress)?;
 
         // Nothing changes until every token is known. An earlier try's lease may have ended during a wait.
         let mut leases = Vec::with_capacity(self.spans.len());

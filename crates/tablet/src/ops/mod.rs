@@ -176,9 +176,9 @@ impl Tablet {
         }
     }
 
-    fn await_room(&self, progress: &mut Progress) -> Step<()> {
+    fn await_room(&self, has_room: fn(&Tablet) -> bool, progress: &mut Progress) -> Step<()> {
         let now = self.uptime.instant();
-        if self.has_room() {
+        if has_room(self) {
             Ok(())
         } else if now - *progress.throttled_since.get_or_insert(now) < MAX_THROTTLE {
             Err(Need::Change.into())

@@ -233,14 +233,17 @@ pub async fn compact(node: &Node, slot: &Arc<Slot>) -> Infallible {
 ///
 /// Nothing can be trimmed while flushes fail, so a failed one leaves its `checkpoint` to the next.
 ///
-/// Until the disks have room again, only deletions are worth part of their reserve, and the tablet takes no more rows.
+/// Until the disks have room again, only deletions and a long log are worth part of their reserve, and the tablet takes no more rows.
 async fn flush(node: &Node, slot: &Arc<Slot>, checkpoint: &mut Option<(Lsn, u64)>) -> Result<()> {
     let is_cramped = slot.on(|tablet| tablet.cannot_flush).await
         && !node.storage.has_room(&stores_for(&node.control.map(), slot)).await;
     let frees_room = |tablet: &mut Tablet| {
-        let only_trims = tablet.rows.unflushed_bytes() == 0 && tablet.log_growth() >= tablet.flush_after;
+        // Leases and refusals are logged too, so the log must be trimmed even if that means writing its last rows.
+        let has_rows = tablet.rows.unflushed_bytes() > 0;
+        let must_trim =
+            tablet.log_growth() >= if has_rows { tablet.log_limit() / 2 } else { tablet.flush_after };
         // Only a load of deletions can write its segments now.
-        only_trims || tablet.rows.has_unflushed_deletions() || tablet.logged_rows.hold_up_a_load()
+        must_trim || tablet.rows.has_unflushed_deletions() || tablet.logged_rows.hold_up_a_load()
     };
     if is_cramped && !slot.on(frees_room).await {
         return Ok(());
