@@ -29,6 +29,10 @@ impl<'a> Rounds<'a> {
         Ok(Rounds { archive, id, hours, listed: Mutex::default() })
     }
 
+    pub(crate) async fn listed_again(&self) -> Result<Rounds<'a>> {
+        Rounds::list(self.archive, self.id).await
+    }
+
     pub fn hours(&self) -> &BTreeSet<Timestamp> {
         &self.hours
     }

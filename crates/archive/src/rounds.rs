@@ -106,13 +106,50 @@ impl Rounds<'_> {
         Ok(None)
     }
 
-    /// Oldest first. To spare reading every round, it looks for missing ones only where a period is unaccounted for.
+    /// Fails if a fold shows that the chain which seems to `end` there has lost its last rounds.
+    pub async fn check_none_follows(&self, end: Timestamp) -> Result<()> {
+        let (last, next) = (self.last_before(end).await?.unwrap_or_default(), self.first_from(end).await?);
+        let hours = self.hours().range(Period::Hour.around(last).start..=next.unwrap_or(Timestamp::MAX));
+        for folder in Vec::from_iter(hours.map(|&hour| in_hour(FOLDS, hour)).chain([FOLDS.into()])) {
+            // A period is folded only once a later round exists.
+            let shows_more = |fold: &&Name| match next {
+                Some(next) => fold.until > Some(end) && fold.after < next,
+                None => fold.until >= Some(end),
+            };
+            // `follow` may have gone on since the rounds were listed.
+            if let Some(fold) = self.names(&folder).await?.iter().find(shows_more)
+                && self.listed_again().await?.first_from(end).await? == next
+            {
+                let (missing, fold) = (Name::round(end).path(ROUNDS), fold.path(&folder));
+                return Err(error!(
+                    DATA_CORRUPTED,
+                    "the archive lacks {missing}, which {fold} shows to have existed"
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Oldest first. It reads every round.
     pub async fn spans(&self) -> Result<Vec<Span>> {
+        let reads = self.all(ROUNDS).await?.into_iter().map(|(name, _)| self.read_sound(name.after));
+        let (mut rounds, mut spans) = (stream::iter(reads).buffered(ROUNDS_AT_ONCE), Vec::<Span>::new());
+        while let Some(round) = rounds.try_next().await? {
+            let Some(Round { began, after, until, .. }) = round else { continue };
+            match spans.last_mut().filter(|last| last.after >= began && last.until.at >= after.at) {
+                Some(last) => last.until = until,
+                None => spans.push(Span { after: after.at, until }),
+            }
+        }
+        Ok(spans)
+    }
+
+    /// Where the last span begins. To spare reading every round, it looks for missing ones only where a period is
+    /// unaccounted for.
+    pub async fn start_of_last_span(&self) -> Result<Option<Timestamp>> {
         let starts = Vec::from_iter(self.all(ROUNDS).await?.iter().map(|(name, _)| name.after));
-        let (mut spans, mut count) = (Vec::new(), starts.len());
-        while let Some(mut first) = count.checked_sub(1) {
-            count = first;
-            let Some(Round { began, until, .. }) = self.read_sound(starts[first]).await? else { continue };
+        for mut first in (0..starts.len()).rev() {
+            let Some(Round { began, .. }) = self.read_sound(starts[first]).await? else { continue };
             while first > 0
                 && starts[first - 1] >= began
                 && (starts[first].since(starts[first - 1]) < Round::PERIOD * 3 / 2
@@ -123,10 +160,9 @@ impl Rounds<'_> {
             {
                 first -= 1;
             }
-            spans.insert(0, Span { after: starts[first], until });
-            count = first;
+            return Ok(Some(starts[first]));
         }
-        Ok(spans)
+        Ok(None)
     }
 
     /// The end of the last, or its start if it is damaged.

@@ -147,7 +147,7 @@ async fn back_up_each_chain(
         let (backups, location) = (Backups::open(&job.way.location).await?, &job.way.location);
         let newest = async { backups.read(backups.newest()?).await };
         let rounds = backups.rounds().await?;
-        let began = rounds.spans().await?.last().map_or(began, |last| began.max(last.after));
+        let began = rounds.start_of_last_span().await?.map_or(began, |start| began.max(start));
         let has_base = match newest.await.map(|newest| newest.contents.at) {
             Ok(at) => at >= began && !rounds.have_undone(at).await.unwrap_or(false),
             Err(_) => false,

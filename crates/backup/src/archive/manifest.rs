@@ -113,11 +113,13 @@ pub async fn list(location: &Location) -> Result<Vec<Result<String>>> {
     }
     let mut spans = rounds.spans().await?.into_iter().peekable();
     while let Some(Span { after, until }) = spans.next() {
-        let moments = if spans.peek().is_some() { "earlier moments" } else { "any moment" };
+        let lost = rounds.check_none_follows(until.at).await.err().filter(|_| spans.peek().is_none());
+        let moments = if spans.peek().is_some() || lost.is_some() { "earlier moments" } else { "any moment" };
         lines.push(Ok(match bases.iter().find(|(_, at)| (after..until.at).contains(at)) {
             Some((first, _)) => format!("{moments} from backup {first} to {until}"),
             None => format!("changes up to {until}, which follow no backup"),
         }));
+        lines.extend(lost.map(|flaw| Err(flaw.into())));
     }
     lines.extend(rounds.last().await.err().map(|flaw| Err(flaw.into())));
     Ok(lines)

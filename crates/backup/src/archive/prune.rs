@@ -37,7 +37,8 @@ pub async fn prune(location: &Location, older: usize, nodes: Option<&Nodes>) -> 
     let (old, kept) = numbers.split_at(first_kept);
     let Needed { mut files, since, mut flaws } = Needed::by(backups, kept).await?;
     if !old.is_empty() {
-        let mut checker = Checker::new(backups, (kept, "prune"), nodes, flaws).await?;
+        let mut checker = Checker::new(backups, "prune", nodes).await?;
+        checker.add_flaws(flaws).await;
         check_backups(&mut checker, &files).await?;
         flaws = checker.finish().await?.0;
     }

@@ -76,6 +76,7 @@ impl Point {
                     eprintln!("The latest changes, up to {}, follow no backup and are left out.", last.until);
                 }
                 let end = rounds.end_of_chain(newest).await?.filter(|end| end.at > newest);
+                rounds.check_none_follows(end.map_or(newest, |end| end.at)).await.context(advice)?;
                 end.map_or((newest, "".into()), |end| (end.at, end.to_string()))
             }
         };

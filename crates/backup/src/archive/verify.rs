@@ -84,25 +84,36 @@ async fn check_changes(checker: &mut Checker<'_>, backups: &Backups, since: Opti
     };
     let mut all = all.map(with_files).buffered(ROUNDS_AT_ONCE).boxed_local();
     let mut reached = since.filter(|_| checker.checked.round <= first);
-    let (bar, mut batch) = (progress_bar("Changes", count as u64), Vec::new());
+    let (bar, mut batch, mut flaws) = (progress_bar("Changes", count as u64), Vec::new(), Vec::new());
     while let Some((is_fold, files, round)) = all.next().await {
-        let round = note(&mut checker.flaws, round)?;
+        let round = note(&mut flaws, round)?;
+        let files = note(&mut flaws, files)?;
         if !is_fold {
             let before = std::mem::replace(&mut reached, round.as_ref().map(|own| own.until.at));
-            // A new chain is no flaw of the archive.
-            let follows =
-                before.zip(round.as_ref()).map(|(before, own)| own.check_follows(before.max(own.began)));
-            note(&mut checker.flaws, follows.transpose())?;
-            if let Some(round) = round.filter(|_| batch.len() >= checker.batch()) {
-                checker.check(std::mem::take(&mut batch), |_| ()).await?;
-                checker.checked.round = round.after.at;
-                checker.note().await?;
-            }
+            let whole = match before.zip(round.as_ref()) {
+                // A new chain is no flaw of the archive.
+                Some((before, own)) if own.began > before => {
+                    own.check_follows(own.began).and(rounds.check_none_follows(before).await)
+                }
+                Some((before, own)) => own.check_follows(before),
+                None => Ok(()),
+            };
+            note(&mut flaws, whole)?;
         }
-        batch.extend(note(&mut checker.flaws, files)?.into_iter().flatten());
+        checker.add_flaws(flaws.drain(..)).await;
+        if let Some(round) = round.filter(|_| !is_fold && batch.len() >= checker.batch()) {
+            checker.check(std::mem::take(&mut batch), |_| ()).await?;
+            checker.checked.round = round.after.at;
+            checker.note().await?;
+        }
+        batch.extend(files.into_iter().flatten());
         bar.inc(1);
     }
     bar.finish_and_clear();
+    if let Some(end) = reached {
+        note(&mut flaws, rounds.check_none_follows(end).await)?;
+    }
+    checker.add_flaws(flaws).await;
     checker.check(batch, |_| ()).await
 }
 
@@ -126,7 +137,11 @@ pub async fn verify(location: &Location, only: Option<u32>, nodes: Option<&Nodes
     backups.newest()?;
     let numbers = only.map_or(backups.numbers.clone(), |only| vec![only]);
     let Needed { files, since, flaws } = Needed::by(backups, &numbers).await?;
-    let mut checker = Checker::new(backups, (&numbers, "verify"), nodes, flaws).await?;
+    let mut checker = Checker::new(backups, "verify", nodes).await?;
+    match flaws.is_empty() {
+        true => checker.resume(&numbers).await?,
+        false => checker.add_flaws(flaws).await,
+    }
     check_backups(&mut checker, &files).await?;
     if only.is_none() {
         check_changes(&mut checker, backups, since).await?;
