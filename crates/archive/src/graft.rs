@@ -85,6 +85,7 @@ impl Graft {
                 .or_else(|| same_routine(present, &name, entry))
                 .filter(|other| is_shared && other.kind() == entry.kind())
             {
+                check_may_stand_in(entry, other, restore.is_in_place)?;
                 numbers.extend(numbers_of(entry).zip(numbers_of(other)));
                 matched.push((entry, other));
                 continue;
@@ -279,6 +280,31 @@ fn same_routine<'a>(catalog: &'a Catalog, name: &FullName, saved: &Entry) -> Opt
             == (&saved.parameters, &saved.returns, &saved.body, &saved.traits)
     };
     catalog.entry(catalog.overloads(name.schema, name).find(is_same)?.oid)
+}
+
+/// For the cluster's `present` namesake of something that many share. What it means is compared once it has its numbers.
+fn check_may_stand_in(saved: &Entry, present: &Entry, is_in_place: bool) -> Result<()> {
+    match saved {
+        // Its subscribers would get the restored tables' changes.
+        Entry::Publication(own) => {
+            let has_them_anyway = present.publication().is_some_and(|other| {
+                own.has_all_tables && other.has_all_tables && own.operations == other.operations
+            });
+            match has_them_anyway || is_in_place && own.oid == present.oid() {
+                true => Ok(()),
+                false => Err(already_there(&own.name, "another publication ")),
+            }
+        }
+        Entry::Table(_)
+        | Entry::View(_)
+        | Entry::Sequence(_)
+        | Entry::UserType(_)
+        | Entry::Routine(_)
+        | Entry::Role(_)
+        | Entry::Extension(_)
+        | Entry::Schema(_)
+        | Entry::Database(_) => Ok(()),
+    }
 }
 
 fn check_names_are_free(catalog: &Catalog, entry: &Entry) -> Result<()> {

@@ -5,8 +5,9 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
-use lg_catalog::Role;
+use lg_catalog::{Letters, Role};
 use lg_client::Client;
+use lg_reflect::Script;
 use lg_value::quote_literal;
 
 use crate::manifest::Manifest;
@@ -25,8 +26,15 @@ pub async fn objects(client: &mut Client) -> Result<Objects> {
         UNION ALL SELECT 5, attrelid, 'column ' || quote_ident(attname) FROM pg_catalog.pg_attribute
         UNION ALL SELECT 6, oid, 'constraint ' || quote_ident(conname) FROM pg_catalog.pg_constraint
         UNION ALL SELECT 7, attrelid, 'default of ' || quote_ident(attname) FROM pg_catalog.pg_attribute WHERE atthasdef
-        UNION ALL SELECT 7, oid, 'default of ' || quote_ident(typname) FROM pg_catalog.pg_type WHERE typdefault IS NOT NULL";
-    client.run(all).await?.rows.iter().map(|row| Ok((row.get(0)?, row.get(1)?, row.get(2)?))).collect()
+        UNION ALL SELECT 7, oid, 'default of ' || quote_ident(typname) FROM pg_catalog.pg_type WHERE typdefault IS NOT NULL
+        UNION ALL SELECT 8, oid, 'routine ' || quote_ident(proname) FROM pg_catalog.pg_proc
+        UNION ALL SELECT 9, oid, 'trigger ' || quote_ident(tgname) FROM pg_catalog.pg_trigger";
+    let numbered = client.run(all).await?;
+    let numbered = numbered.rows.iter().map(|row| Ok((row.get(0)?, row.get(1)?, row.get(2)?)));
+    // The script has every kind of object, in all databases. Only it cannot tell one from another that has replaced it.
+    let Script { before_rows, after_rows, .. } = crate::definitions(client).await?;
+    let statements = before_rows.into_iter().chain(after_rows).filter(|own| !own.contains(Role::UNFINISHED));
+    numbered.chain(statements.map(|own| Ok((u8::MAX, 0, format!("result of `{own}`"))))).collect()
 }
 
 pub struct Interim {
@@ -34,6 +42,8 @@ pub struct Interim {
     pub tables: usize,
     /// Only these may be dropped if the restore fails.
     pub made: Objects,
+    /// Those of the first database, if the restore has changed them.
+    pub old_letters: Option<Letters>,
 }
 
 impl Interim {

@@ -3,6 +3,7 @@
 //! One transaction makes the tables, many load them, and a last one gives them their owners. Until then they belong
 //! to a role whose name marks them as [`lg_catalog::Role::UNFINISHED`], so that clients cannot use them even if the command is killed.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -86,6 +87,9 @@ async fn prepare(
     {
         bail!("the cluster already has \"{name}\": drop it, or restore into a new cluster");
     }
+    if let Some(name) = publications(script).intersection(&publications(&present)).next() {
+        bail!("the cluster already has the publication \"{name}\": drop it, or restore into a new cluster");
+    }
     let in_place = manifest.cluster == Some(cluster_id(&mut client).await?);
     if tokens == Tokens::Rise {
         let proof = standby::rule_out(&mut client, dir, manifest.moment, in_place).await;
@@ -119,9 +123,11 @@ async fn prepare(
     // A new role keeps others from the catalog, so all that appears after it is this restore's.
     run_each(&mut client, new_roles.map(|(_, create)| create)).await?;
     let others = objects(&mut client).await?;
-    let [ascii, unicode] = [Letters::Ascii, Letters::Unicode].map(|own| Script::letters(DATABASE, own));
-    let to_ascii = present.before_rows.contains(&unicode) && !script.before_rows.contains(&unicode);
-    run_each(&mut client, to_ascii.then_some(&ascii)).await.context(lg_archive::OTHER_LOCALE)?;
+    let old_letters = Some(first_letters(&present)).filter(|&own| own != first_letters(script));
+    if old_letters.is_some() {
+        let change = Script::letters(DATABASE, first_letters(script));
+        run_each(&mut client, [&change]).await.context(lg_archive::OTHER_LOCALE)?;
+    }
     run_each(&mut client, script.before_rows.iter().chain(rights.with_roles).chain(&marks)).await?;
     let made = &objects(&mut client).await? - &others;
     for (earlier, _) in present.roles.iter().filter(|(name, _)| name.starts_with(&stem)) {
@@ -132,7 +138,21 @@ async fn prepare(
         eprintln!("The cluster's own roles and rights stay as they are, so this was not run: {statement}");
     }
     let ending = rights.after_rows.into_iter().cloned().collect();
-    Ok((client, Interim { role: owner, tables: marks.len(), made }, ending))
+    Ok((client, Interim { role: owner, tables: marks.len(), made, old_letters }, ending))
+}
+
+fn first_letters(script: &Script) -> Letters {
+    let is_unicode = script.before_rows.contains(&Script::letters(DATABASE, Letters::Unicode));
+    if is_unicode { Letters::Unicode } else { Letters::Ascii }
+}
+
+/// Those of the first database.
+fn publications(script: &Script) -> BTreeSet<String> {
+    let name = |statement: &String| match definition(statement)? {
+        Define::CreatePublication(create) => Some(create.name),
+        _ => None,
+    };
+    script.after_rows.iter().filter_map(name).collect()
 }
 
 /// `None` unless the statement sets the owner of something that has rows.
@@ -147,7 +167,7 @@ fn with_owner(statement: &str, owner: &str) -> Option<String> {
     Some(format!("ALTER {kind} {} OWNER TO {owner}", name_sql(&name)))
 }
 
-fn definition(statement: &str) -> Option<Define> {
+pub(crate) fn definition(statement: &str) -> Option<Define> {
     if let Ok(Command::Define(define)) = lg_syntax::parse(statement) { Some(*define) } else { None }
 }
 
@@ -182,6 +202,12 @@ async fn drop_relations(source: &mut Source, manifest: &Manifest, interim: &Inte
             if let Some((_, _, name)) = others.difference(&objects(&mut client).await?).next() {
                 bail!("the {name} was made meanwhile, and would be dropped too");
             }
+            if let Some(change) = interim.old_letters.map(|old| Script::letters(DATABASE, old))
+                && let Err(cause) = client.run(&format!("SAVEPOINT locale; {change}")).await
+            {
+                eprintln!("The first database keeps the backup's locale: {cause}");
+                client.run("ROLLBACK TO locale").await?;
+            }
             Ok(client.run("COMMIT").await.map(drop)?)
         })
         .await
@@ -208,8 +234,10 @@ async fn fill(
     let left_out = load::all_rows(&mut client, source, dir, manifest, interim).await?;
     interim.begin(&mut client).await?;
     run_each(&mut client, ending.iter().chain([&format!("DROP ROLE {}", interim.role)])).await?;
-    let made = definitions(&mut client).await?.before_rows;
-    for statement in made.iter().filter(|statement| statement.contains("leasegrid_unusable(")) {
+    let Script { before_rows, after_rows, .. } = definitions(&mut client).await?;
+    for statement in
+        before_rows.iter().chain(&after_rows).filter(|statement| statement.contains("leasegrid_unusable("))
+    {
         eprintln!("This definition could not be read, and fails until you replace it: {statement}");
     }
     *last_commit = Some((client.run("SELECT pg_current_xact_id()").await?.only_row()?.get(0)?, left_out));

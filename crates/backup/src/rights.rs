@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use lg_catalog::{ADMIN, DATABASE, SCHEMA};
 use lg_reflect::Script;
-use lg_syntax::ast::{Admin, Command, Define, Grant, GrantOn, ObjectKind, TypeChange};
+use lg_syntax::ast::{Admin, Command, Define, Grant, GrantOn, ObjectKind, RelationKind, TypeChange};
+
+use crate::restore::definition;
 
 /// What a restore need not be the one to make.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -48,6 +50,28 @@ fn concern(statement: &str) -> Option<(Shared, Option<String>)> {
     }
 }
 
+/// When a statement runs. Within a turn, they keep the backup's order.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Turn {
+    /// What a grant means depends on the owner.
+    OfRelation,
+    /// A table's new owner gets its sequences too.
+    OfSequence,
+    Rest,
+}
+
+impl Turn {
+    fn of(statement: &str) -> Turn {
+        match definition(statement) {
+            Some(Define::SetOwner { kind: RelationKind::Sequence, .. } | Define::AlterSequence { .. }) => {
+                Turn::OfSequence
+            }
+            Some(Define::SetOwner { .. } | Define::AlterTable { .. }) => Turn::OfRelation,
+            _ => Turn::Rest,
+        }
+    }
+}
+
 /// A backup's `after_rows`, sorted out.
 #[derive(Default)]
 pub struct Rights<'a> {
@@ -85,11 +109,8 @@ impl<'a> Rights<'a> {
             };
             list.push(statement);
         }
-        // A table's new owner gets its sequences too, so theirs are set later. What a grant means depends on the owner.
         for list in [&mut rights.with_roles, &mut rights.after_rows] {
-            list.sort_by_key(|statement| {
-                (!statement.starts_with("ALTER "), statement.starts_with("ALTER SEQUENCE "))
-            });
+            list.sort_by_cached_key(|statement| Turn::of(statement));
         }
         rights
     }

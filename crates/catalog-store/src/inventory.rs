@@ -112,7 +112,7 @@ impl<Plans: Default + Send + Sync + 'static> Inventory<Plans> {
         let nobody = Entry::from(Role { oid, name: format!("leasegrid_nobody_{oid}"), ..Role::default() });
         let mut stripped = Vec::new();
         for entry in self.outdated(&catalog).await? {
-            let (closed, what) = without_rights(entry, nobody.name());
+            let (closed, what) = without_rights(&catalog, entry, nobody.name());
             if closed.access().is_some_and(|access| access.owner == nobody.name()) {
                 rows.extend([entry_row(&nobody)?]);
                 tasks.push(format!(
@@ -210,20 +210,24 @@ impl<Plans: Default + Send + Sync + 'static> Inventory<Plans> {
 }
 
 /// With words for what it lacks.
-fn without_rights(entry: &Entry, nobody: &str) -> (Entry, String) {
+fn without_rights(catalog: &Catalog, entry: &Entry, nobody: &str) -> (Entry, String) {
     let defaults = Default::default();
     let bare = match entry {
         Entry::Role(role) => {
-            let (superuser, creates_databases, verifier, member_of) = Default::default();
-            let role = Role { superuser, creates_databases, verifier, member_of, ..Role::clone(role) };
-            return (role.into(), "its password, powers and memberships".into());
+            return (role.without_powers().into(), "its password, powers and memberships".into());
         }
         Entry::Schema(own) => Schema { defaults, ..Schema::clone(own) }.into(),
         Entry::Database(own) => Database { defaults, ..Database::clone(own) }.into(),
-        _ => entry.clone(),
+        Entry::Table(_)
+        | Entry::View(_)
+        | Entry::Sequence(_)
+        | Entry::UserType(_)
+        | Entry::Extension(_)
+        | Entry::Routine(_)
+        | Entry::Publication(_) => entry.clone(),
     };
-    // A view reads with its owner's rights, so it must not get the administrator's.
-    let heir = if entry.query().is_some() { nobody } else { ADMIN };
+    // What another role has written must not get the administrator's rights.
+    let heir = if catalog.acts_as_owner(entry) { nobody } else { ADMIN };
     match entry.access().map_or(ADMIN, |access| &access.owner) {
         owner if owner == ADMIN || owner.starts_with(Role::UNFINISHED) => {
             (bare.with_access(Access::owned_by(owner)), "its grants".into())

@@ -276,7 +276,11 @@ impl Entry {
             Entry::UserType(own) => own.enums().collect(),
             Entry::Routine(routine) => routine.needs().collect(),
             Entry::Sequence(sequence) => sequence.owned_by.iter().map(|(table, _)| *table).collect(),
-            _ => BTreeSet::new(),
+            Entry::Role(_)
+            | Entry::Extension(_)
+            | Entry::Schema(_)
+            | Entry::Database(_)
+            | Entry::Publication(_) => BTreeSet::new(),
         }
     }
 

@@ -91,9 +91,25 @@ impl Role {
     pub(crate) fn admin() -> Role {
         Role { oid: 10, name: ADMIN.into(), superuser: true, login: true, ..Role::default() }
     }
-}
 
-impl Role {
+    /// Also without its password and memberships. It names every field, so that a new power cannot be overlooked.
+    pub fn without_powers(&self) -> Role {
+        let Role { oid, name, login, connection_limit, settings, comments, .. } = self.clone();
+        Role {
+            oid,
+            name,
+            superuser: false,
+            login,
+            creates_databases: false,
+            replicates: false,
+            connection_limit,
+            verifier: None,
+            member_of: BTreeSet::new(),
+            settings,
+            comments,
+        }
+    }
+
     /// How the name of the role begins that owns a restore's tables until they have all their rows.
     pub const UNFINISHED: &str = "leasegrid_unfinished_restore_";
 }
@@ -178,6 +194,33 @@ impl Catalog {
         self.entries().find(|entry| {
             let defaults = entry.defaults().into_iter().flat_map(BTreeMap::values);
             defaults.chain(entry.access()).any(|access| access.names(role))
+        })
+    }
+
+    /// Whether it can read or run something with its owner's rights.
+    pub fn acts_as_owner(&self, entry: &Entry) -> bool {
+        match entry {
+            Entry::View(_) => true,
+            Entry::Routine(own) => own.traits.is_definer,
+            // A foreign key's action runs the table's triggers, defaults and checks as its owner.
+            Entry::Table(own) => {
+                own.materialized.is_some() || self.reaches_routine(entry, &mut BTreeSet::new())
+            }
+            Entry::Sequence(_)
+            | Entry::Role(_)
+            | Entry::UserType(_)
+            | Entry::Extension(_)
+            | Entry::Schema(_)
+            | Entry::Database(_)
+            | Entry::Publication(_) => false,
+        }
+    }
+
+    /// By itself, or through a domain.
+    fn reaches_routine(&self, entry: &Entry, seen: &mut BTreeSet<Oid>) -> bool {
+        entry.needs().into_iter().filter_map(|oid| self.entry(oid)).any(|own| match own {
+            Entry::UserType(_) => seen.insert(own.oid()) && self.reaches_routine(own, seen),
+            _ => own.routine().is_some(),
         })
     }
 

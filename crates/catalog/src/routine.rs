@@ -175,7 +175,7 @@ impl Declared {
         match *self {
             Declared::BuiltIn(ref ty) => ty.to_string(),
             Declared::Named { oid, is_array } => {
-                let name = catalog.entry(oid).map(|own| catalog.name_sql(own.place().0, &own.full_name()));
+                let name = catalog.entry(oid).map(|own| catalog.type_name_sql(own));
                 name.unwrap_or_default() + if is_array { "[]" } else { "" }
             }
             _ => String::from_iter(Declared::PSEUDO.iter().filter(|own| own.0 == *self).map(|own| own.1)),

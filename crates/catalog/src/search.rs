@@ -53,6 +53,10 @@ pub fn no_such_schema(name: &str) -> Error {
 /// They are no types, but `CREATE TABLE` takes them before any.
 const SERIALS: [&str; 6] = ["smallserial", "serial", "bigserial", "serial2", "serial4", "serial8"];
 
+fn is_built_in_type(name: &str) -> bool {
+    lg_value::missing::is_type(name) || SERIALS.contains(&name)
+}
+
 impl Catalog {
     /// A copy that finds and spells names as this session does.
     pub fn searched_by(&self, search: Search) -> Catalog {
@@ -200,12 +204,20 @@ impl Catalog {
 
     /// With its schema, unless the name alone finds it. What is built in is searched first.
     pub fn name_sql(&self, space: Space, name: &FullName) -> String {
-        let may_be_built_in = if space == Space::Types {
-            lg_value::missing::is_type(name) || SERIALS.contains(&&**name)
-        } else {
-            name.starts_with("pg_")
-        };
+        let may_be_built_in =
+            if space == Space::Types { is_built_in_type(name) } else { name.starts_with("pg_") };
         if !may_be_built_in && self.is_visible(space, name) { quoted(name) } else { self.qualified_sql(name) }
+    }
+
+    /// That of a user's type, or of a relation's rows. Any type of its name would be found before a relation.
+    pub fn type_name_sql(&self, entry: &crate::Entry) -> String {
+        let (space, name) = (entry.place().0, entry.full_name());
+        let has_type =
+            || self.find(&self.search, Space::Types, &[""; 0], &name).is_ok_and(|own| own.is_some());
+        match space == Space::Relations && (is_built_in_type(&name) || has_type()) {
+            true => self.qualified_sql(&name),
+            false => self.name_sql(space, &name),
+        }
     }
 
     pub fn relation_sql(&self, name: &FullName) -> String {

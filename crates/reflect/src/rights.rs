@@ -79,16 +79,18 @@ fn rights_of(catalog: &Catalog, entry: &Entry) -> Vec<String> {
     }
 }
 
+/// What [`Role::without_powers`] takes.
 fn powers(role: &Role) -> Vec<String> {
-    let (name, password) = (quoted(&role.name), role.verifier.as_deref().map(quote_literal));
+    let Role { name, superuser, creates_databases, replicates, verifier, member_of, .. } = role;
     let options = [
-        role.superuser.then(|| "SUPERUSER".to_owned()),
-        role.creates_databases.then(|| "CREATEDB".to_owned()),
-        role.replicates.then(|| "REPLICATION".to_owned()),
-        password.map(|verifier| format!("PASSWORD {verifier}")),
+        superuser.then(|| "SUPERUSER".to_owned()),
+        creates_databases.then(|| "CREATEDB".to_owned()),
+        replicates.then(|| "REPLICATION".to_owned()),
+        verifier.as_deref().map(|verifier| format!("PASSWORD {}", quote_literal(verifier))),
     ];
+    let name = quoted(name);
     let options = options.into_iter().flatten().map(|option| format!("ALTER ROLE {name} {option}"));
-    options.chain(role.member_of.iter().map(|group| format!("GRANT {} TO {name}", quoted(group)))).collect()
+    options.chain(member_of.iter().map(|group| format!("GRANT {} TO {name}", quoted(group)))).collect()
 }
 
 fn owner(object: &str, access: &Access) -> String {

@@ -120,7 +120,7 @@ pub fn definition(
     Vec::from_iter(words.into_iter().flatten()).join(" ")
 }
 
-/// For a backup, once its rows are in place. A restore runs every lone `ALTER` first, so a switch goes with its trigger.
+/// For a backup, once its rows are in place. A restore runs every lone `ALTER TABLE` first, so a switch goes with its trigger.
 pub fn statements(catalog: &Catalog) -> impl Iterator<Item = String> {
     all(catalog).map(|(table, own)| {
         let (on, words) = (catalog.relation_sql(&table.name), own.switch.words().to_uppercase());

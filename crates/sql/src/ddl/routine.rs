@@ -45,8 +45,13 @@ impl Editor<'_> {
             access: Routine::first_access(&self.session.role),
             comments: Default::default(),
         };
-        routine.returns =
-            result_of(&routine, create.returns.as_ref().map(|own| self.declared(own)).transpose()?)?;
+        let may_be_trigger =
+            language == Language::PlPgSql && routine.parameters.is_empty() && !create.returns_set;
+        let returns = create.returns.as_ref().map(|own| match self.declared(own)? {
+            Declared::Trigger if !may_be_trigger => self.declared_value(own),
+            declared => Ok(declared),
+        });
+        routine.returns = result_of(&routine, returns.transpose()?)?;
         check_parameters(&routine)?;
         set_options(self, &mut routine, &create.options)?;
         if !self.session.is_restoring()? {
@@ -82,16 +87,35 @@ impl Editor<'_> {
             RoutineType::Named(ty) => {
                 crate::resolve::check_type_name(&self.catalog, ty)?;
                 lg_query::declared_type(ty, &self.catalog)
+                    .or_else(|cause| self.saved_rows(written)?.ok_or(cause))
             }
             RoutineType::OfColumn(name) => crate::routine::column_type(name, &self.catalog).map(|own| own.0),
         }
     }
 
+    /// 0.6.0 saved a relation's rows by its bare name, even if a built-in type has that too. Call where that one cannot be meant.
+    fn saved_rows(&self, written: &RoutineType) -> Result<Option<Declared>> {
+        let (RoutineType::Named(ty), true) = (written, self.session.is_restoring()?) else { return Ok(None) };
+        let oid = ty.name.relation(&self.catalog).ok().and_then(|name| self.catalog.oid(&name));
+        let oid = oid.filter(|&oid| self.catalog.row_type(oid).is_some());
+        Ok(oid.map(|oid| Declared::Named { oid, is_array: ty.array }))
+    }
+
+    /// For a place that neither `trigger` nor `void` can have.
+    fn declared_value(&self, written: &RoutineType) -> Result<Declared> {
+        match self.declared(written)? {
+            own if own == Declared::Trigger || own == Declared::VOID => {
+                Ok(self.saved_rows(written)?.unwrap_or(own))
+            }
+            own => Ok(own),
+        }
+    }
+
     fn parameter(
         &mut self,
-        RoutineParameter { name, mode, ty, default }: &RoutineParameter,
+        RoutineParameter { name, mode, ty, default, .. }: &RoutineParameter,
     ) -> Result<Parameter> {
-        let ty = self.declared(ty)?;
+        let ty = self.declared_value(ty)?;
         let default = match (default, ty.ty(&self.catalog)) {
             (None, _) => None,
             (Some(written), _) if written.eq_ignore_ascii_case("null") => Some(Definition::text("NULL")),
@@ -179,15 +203,18 @@ impl Editor<'_> {
     ) -> Result<Arc<Routine>> {
         let noun = format!("{kind:?}").to_lowercase();
         let inputs = parameters.iter().flatten().filter(|own| own.mode.is_input());
-        let types = inputs.map(|own| self.declared(&own.ty)).collect::<Result<Vec<_>>>()?;
+        let types = inputs.map(|own| self.declared_value(&own.ty)).collect::<Result<Vec<_>>>()?;
         _ = self.catalog.schemas_for(&self.catalog.search, &name.qualifier)?;
-        let fits = |own: &&Arc<Routine>| match parameters {
-            Some(_) => {
-                own.inputs().map(|own| &own.ty).eq(&types) || own.given().map(|own| &own.ty).eq(&types)
-            }
+        let all = || self.catalog.routines_named(&name.qualifier, &name.name);
+        let takes_them = |own: &Arc<Routine>| own.inputs().map(|own| &own.ty).eq(&types);
+        // A list without modes may have a procedure's outputs too, but a backup's never has.
+        let has_modes = parameters.iter().flatten().any(|own| own.has_mode);
+        let has_outputs = !has_modes && !all().any(takes_them) && !self.session.is_restoring()?;
+        let mut found = all().filter(|own| match parameters {
+            Some(_) if has_outputs => own.given().map(|own| &own.ty).eq(&types),
+            Some(_) => takes_them(own),
             None => is_of(*kind, own),
-        };
-        let mut found = self.catalog.routines_named(&name.qualifier, &name.name).filter(fits);
+        });
         let spelt = || {
             format!("{name}({})", Vec::from_iter(types.iter().map(|own| own.sql(&self.catalog))).join(", "))
         };

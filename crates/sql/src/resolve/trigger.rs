@@ -9,8 +9,14 @@ use super::{Resolver, invalid};
 
 impl Resolver<'_> {
     pub fn trigger_condition(self, written: &str, table: &Table, rule: &TriggerRule) -> Result<Definition> {
-        let (definition, _) =
-            self.scalar_in(IN_TRIGGER, written, Some(table), |typer, value| typer.condition(value, "WHEN"))?;
+        let resolved =
+            self.scalar_in(IN_TRIGGER, written, Some(table), |typer, value| typer.condition(value, "WHEN"));
+        let definition = match resolved {
+            Err(cause) => return self.failure(written, cause).map(Definition::text),
+            // Its table may have got a generated column since.
+            Ok((definition, _)) if self.is_stored() => return Ok(definition),
+            Ok((definition, _)) => definition,
+        };
         let mut names = Vec::new();
         ast::each_expr(&lg_syntax::expression(written)?, |part| {
             if let ast::Expr::Column(name) = part {

@@ -28,6 +28,8 @@ pub struct CreateRoutine {
 pub struct RoutineParameter {
     pub name: Option<String>,
     pub mode: ParameterMode,
+    /// The mode is written, even if it is `IN`.
+    pub has_mode: bool,
     pub ty: RoutineType,
     pub default: Option<Written>,
 }

@@ -61,11 +61,12 @@ impl Parser<'_> {
                 && !AFTER_TYPE.contains(&parser.ahead(1).text)
                 && !parser.sees("double precision");
             let name = has_name.then(|| parser.function_name()).transpose()?;
-            let mode = early_mode.or_else(|| parser.parameter_mode()).unwrap_or(ParameterMode::In);
+            let mode = early_mode.or_else(|| parser.parameter_mode());
+            let (has_mode, mode) = (mode.is_some(), mode.unwrap_or(ParameterMode::In));
             let ty = parser.routine_type()?;
             let has_default = with_defaults && parser.eat_any(&["default", "="]).is_some();
             let default = has_default.then(|| parser.written(Self::expr)).transpose()?;
-            Ok(RoutineParameter { name, mode, ty, default })
+            Ok(RoutineParameter { name, mode, has_mode, ty, default })
         })
     }
 
@@ -96,7 +97,13 @@ impl Parser<'_> {
             if self.eat("table") {
                 parameters.extend(self.bracketed_list(|parser| {
                     let (name, ty) = (Some(parser.function_name()?), parser.routine_type()?);
-                    Ok(RoutineParameter { name, mode: ParameterMode::Table, ty, default: None })
+                    Ok(RoutineParameter {
+                        name,
+                        mode: ParameterMode::Table,
+                        has_mode: true,
+                        ty,
+                        default: None,
+                    })
                 })?);
             } else {
                 self.eat("setof");

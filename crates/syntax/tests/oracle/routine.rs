@@ -19,7 +19,8 @@ fn routine_type(node: &mut Node) -> Read<RoutineType> {
 }
 
 fn parameter(node: &mut Node) -> Read<RoutineParameter> {
-    let mode = match &node.text("mode")["FUNC_PARAM_".len()..] {
+    let word = node.text("mode");
+    let mode = match &word["FUNC_PARAM_".len()..] {
         "OUT" => ParameterMode::Out,
         "INOUT" => ParameterMode::InOut,
         "VARIADIC" => ParameterMode::Variadic,
@@ -27,7 +28,13 @@ fn parameter(node: &mut Node) -> Read<RoutineParameter> {
         _ => ParameterMode::In,
     };
     let (ty, default) = (node.one("argType", routine_type)?, node.optional("defexpr", written)?);
-    Ok(RoutineParameter { name: node.optional_text("name"), mode, ty, default })
+    Ok(RoutineParameter {
+        name: node.optional_text("name"),
+        mode,
+        has_mode: word != "FUNC_PARAM_DEFAULT",
+        ty,
+        default,
+    })
 }
 
 pub fn routine_name(node: &mut Node, kind: RoutineKind) -> Read<RoutineName> {
