@@ -14,6 +14,7 @@ pub const VERSION_2: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/
 pub const VERSION_3: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/version-3.tar.gz");
 pub const VERSION_4: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/version-4.tar.gz");
 pub const VERSION_5: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/version-5.tar.gz");
+pub const VERSION_6: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/version-6.tar.gz");
 
 fn recorded(archive: &Cluster, name: &str) -> String {
     fs::read_to_string(archive.dir().join(name)).unwrap().trim().into()
@@ -46,6 +47,16 @@ async fn a_cluster_of_version_4_opens_whole() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cluster_of_version_5_opens_whole() {
     check_additions_of_version_5(&check_cluster_since_version_4(VERSION_5).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_of_version_6_opens_whole() {
+    let cluster = check_cluster_since_version_4(VERSION_6).await;
+    let slots =
+        lines(&cluster.connect(1).await, "SELECT slot_name, wal_status FROM pg_replication_slots").await;
+    assert_eq!(slots.unwrap(), ["behind|reserved"]);
+    cluster.succeed("finalize", &[]);
+    check_additions_of_version_6(&cluster).await;
 }
 
 async fn check_cluster_since_version_4(archive: &str) -> Cluster {
@@ -142,6 +153,14 @@ async fn a_backup_of_version_5_restores_whole() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_version_6_restores_whole() {
+    let cluster = check_backup(VERSION_6).await;
+    check_additions_of_version_3(&cluster).await;
+    check_additions_of_version_4(&cluster).await;
+    check_additions_of_version_6(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_archive_of_version_4_restores_whole() {
     check_archive(VERSION_4, &[]).await;
 }
@@ -150,6 +169,11 @@ async fn an_archive_of_version_4_restores_whole() {
 async fn an_archive_of_version_5_restores_whole() {
     // This archive knows that its cluster took a portable backup too, and so asks for a token.
     check_additions_of_version_5(&check_archive(VERSION_5, &["--highest-token", "0"]).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_of_version_6_restores_whole() {
+    check_additions_of_version_6(&check_archive(VERSION_6, &["--highest-token", "0"]).await).await;
 }
 
 async fn check_archive(archive: &str, flags: &[&str]) -> Cluster {
@@ -233,9 +257,7 @@ async fn check_additions_of_version_4(cluster: &Cluster) {
         assert_eq!(lines(&client, query).await.unwrap(), [answer], "{query}");
     }
     assert_eq!(lines(&connect_as_reader(cluster).await, "SHOW lock_timeout").await.unwrap(), ["7s"]);
-    let mut login: Config = cluster.url(1).parse().unwrap();
-    let (other, connection) = login.dbname("other").connect(NoTls).await.unwrap();
-    tokio::spawn(connection);
+    let other = connect_to_other(cluster).await;
     assert_eq!(lines(&other, "SELECT name FROM things").await.unwrap(), ["elsewhere"]);
 }
 
@@ -250,6 +272,43 @@ async fn check_additions_of_version_5(cluster: &Cluster) {
     ] {
         assert_eq!(lines(&client, query).await.unwrap(), [answer], "{query}");
     }
+}
+
+async fn check_additions_of_version_6(cluster: &Cluster) {
+    let client = cluster.connect(1).await;
+    assert_eq!(refusal(&client, "UPDATE line SET points = 50").await, SqlState::CHECK_VIOLATION);
+    client
+        .batch_execute("INSERT INTO line VALUES (3, 1); UPDATE line SET points = 8 WHERE id = 2")
+        .await
+        .unwrap();
+    for (query, answer) in [
+        ("SELECT * FROM parcels WHERE lower(sender) = 'möller' FOR UPDATE", "2|4000|4|MÖLLER"),
+        ("SELECT shop.width(ROW(2, 9)::shop.span)", "7"),
+        ("SELECT id, half FROM line WHERE doubled(points) = 16", "2|4"),
+        ("TABLE doubles", "2|16"),
+        ("SELECT string_agg(what, ', ' ORDER BY id) FROM audit", "added 1, added 2, changing 2, added 3"),
+        ("CALL tally(1, who => NULL)", "reader"),
+        (
+            "SELECT rolreplication, rolconnlimit, rolconfig FROM pg_roles WHERE rolname = 'subscriber'",
+            "t|3|{leasegrid.share=50}",
+        ),
+        (
+            "SELECT pubname, tablename, pubdelete FROM pg_publication_tables JOIN pg_publication USING (pubname)",
+            "lines|line|f",
+        ),
+    ] {
+        assert_eq!(lines(&client, query).await.unwrap(), [answer], "{query}");
+    }
+    let published =
+        lines(&connect_to_other(cluster).await, "SELECT pubname, tablename FROM pg_publication_tables").await;
+    assert_eq!(published.unwrap(), ["everything|things"]);
+}
+
+async fn connect_to_other(cluster: &Cluster) -> Client {
+    let mut login: Config = cluster.url(1).parse().unwrap();
+    let (other, connection) = login.dbname("other").connect(NoTls).await.unwrap();
+    tokio::spawn(connection);
+    other
 }
 
 async fn connect_as_reader(cluster: &Cluster) -> Client {
