@@ -21,7 +21,7 @@ impl Op {
 /// Conditions that go straight into a scan need none, since they are tested in their order.
 pub fn around(view: Plan) -> Plan {
     let hides_rows_late = |node: &&Plan| match &node.op {
-        Op::Filter(tests) if tests.iter().any(Expr::is_volatile) => true,
+        Op::Filter(tests) if tests.iter().any(|test| test.is_volatile() || expr::calls_routine(test)) => true,
         Op::Join(_) | Op::Apply { .. } | Op::Expand { .. } => true,
         Op::Filter(_) => !matches!(node.inputs[0].op, Op::Scan(_) | Op::Filter(_)),
         _ => false,

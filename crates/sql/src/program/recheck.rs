@@ -111,12 +111,14 @@ impl Finder<'_> {
             Op::Filter(conditions) => self.test(conditions),
             Op::Compute(columns) => {
                 let differing = columns.iter().filter(|(_, own)| self.may_differ(own)).cloned();
-                // A recheck cannot wait for a function. Its answer stands while its arguments do.
-                let (calls, plain): (Vec<_>, _) = differing.partition(|(_, own)| expr::calls_routine(own));
-                if !calls.is_empty() {
-                    self.found.push(Again::Keep(with_read(&[], calls.iter().map(|(_, own)| own))));
+                // A stable function's answer stands while its arguments do. A volatile one is asked again.
+                let is_stable =
+                    |own: &Expr| expr::calls_routine(own) && !expr::any_call(own, &[expr::ROUTINE]);
+                let (kept, anew): (Vec<_>, _) = differing.partition(|(_, own)| is_stable(own));
+                if !kept.is_empty() {
+                    self.found.push(Again::Keep(with_read(&[], kept.iter().map(|(_, own)| own))));
                 }
-                self.set(plain)
+                self.set(anew)
             }
             Op::Join(join) if join.kind == JoinKind::Inner => self.test(&join.on),
             Op::Join(join) => {

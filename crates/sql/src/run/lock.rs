@@ -287,9 +287,10 @@ impl Executor<'_> {
             let stays = match step {
                 Recheck::Test(condition) => self.passes(Some(condition), row, &execution.arguments)?,
                 Recheck::Set(columns) => {
+                    let exprs = Vec::from_iter(columns.iter().map(|(_, value)| value));
                     let values =
-                        columns.iter().map(|(_, value)| self.compute(value, execution.arguments.over(row)));
-                    for ((position, _), value) in columns.iter().zip(values.collect::<Result<Vec<_>>>()?) {
+                        Box::pin(self.evaluate_all(&exprs, execution.arguments.over(row), 1)).await?;
+                    for ((position, _), value) in columns.iter().zip(values) {
                         row[*position] = value;
                     }
                     true
