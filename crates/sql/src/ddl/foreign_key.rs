@@ -1,6 +1,6 @@
 //! Adds, validates and changes foreign keys, and keeps them through changes of their tables.
 
-use lg_catalog::{ForeignKey, FullName, Oid, Privilege, Table};
+use lg_catalog::{Column, ForeignKey, FullName, Oid, Privilege, Table};
 use lg_syntax::ast::{self, ColumnChange, Define, TableChange as Change};
 use lg_types::{Error, Result, error};
 
@@ -118,9 +118,11 @@ impl Editor<'_> {
             let is_all_null = match change {
                 Change::AddColumn { column, .. } => match table.position(&column.name)? {
                     skipped if skipped < old.columns.len() => continue,
+                    // A later change may have taken away the default that the rows got.
+                    _ if table.id != old.id => false,
                     position => matches!(
-                        table.columns[position],
-                        lg_catalog::Column { default: None, generated: None, domain: None, .. }
+                        &table.columns[position],
+                        Column { default: None, generated: None, domain: None, missing, .. } if missing.is_null()
                     ),
                 },
                 _ => false,
