@@ -13,7 +13,7 @@ use lg_value::{Layout, Row, Value};
 use crate::format::{FORMAT, encode, entry_key, entry_row};
 use crate::rows::*;
 
-/// Of all relations together, since every node holds them.
+/// Of all that lasts, and again of all that is temporary, since every node holds them.
 const MAX_DEFINITION_BYTES: usize = 48 << 20;
 
 /// A note is kept until the version is this far ahead of it. A statement raises that by one, and by one for each new object.
@@ -116,16 +116,29 @@ pub async fn is_forfeited(txn: &mut lg_txn::Session, key: Key) -> Result<bool> {
     }
 }
 
-/// A catalog that is over the limit already may stay so, but not grow.
+/// A catalog that is over a limit already may stay so, but not grow. Any role may make temporary objects, so those have
+/// room of their own, of which each role leaves as much free as it takes.
 pub fn check_size(old: &Catalog, new: &Catalog) -> Result<()> {
-    let bytes = new.bytes();
-    if bytes > MAX_DEFINITION_BYTES && bytes > old.bytes() {
+    if 2 * new.bytes() <= MAX_DEFINITION_BYTES {
+        return Ok(());
+    }
+    let (before, after) = (old.temporary_bytes(), new.temporary_bytes());
+    let temporary: usize = after.values().sum();
+    let bytes = new.bytes() - temporary;
+    if bytes > MAX_DEFINITION_BYTES && bytes > old.bytes() - before.values().sum::<usize>() {
         return Err(error!(
             LIMIT_EXCEEDED,
             "the definitions of tables, views and sequences would take {bytes} bytes, over the limit of {MAX_DEFINITION_BYTES}"
         ));
     }
-    Ok(())
+    let free = MAX_DEFINITION_BYTES.saturating_sub(temporary);
+    match after.iter().find(|&(role, bytes)| *bytes > free && Some(bytes) > before.get(role)) {
+        Some((role, bytes)) => Err(error!(
+            LIMIT_EXCEEDED,
+            "the temporary objects of role \"{role}\" would take {bytes} bytes, and leave only {free} to others"
+        )),
+        None => Ok(()),
+    }
 }
 
 /// Call with the lease of [`crate::Store::lock_version`]. Writes what differs between two catalogs.

@@ -89,6 +89,18 @@ impl Catalog {
         self.is_temporary_schema(entry.schema().map_or(entry.place().1, |own| own.oid))
     }
 
+    /// The part of [`Catalog::bytes`] that is temporary, by the role that its sessions logged in as.
+    pub fn temporary_bytes(&self) -> BTreeMap<&str, usize> {
+        let mut all = BTreeMap::new();
+        for entry in self.all(crate::Space::Schemas) {
+            if let Some(schema) = entry.schema().filter(|own| own.session.is_some()) {
+                let bytes: usize = self.contents(schema.oid).chain([entry]).map(Entry::bytes).sum();
+                *all.entry(&*schema.access.owner).or_default() += bytes;
+            }
+        }
+        all
+    }
+
     /// The cluster's own view, without what is temporary.
     pub fn lasting(&self) -> Catalog {
         let mut lasting = self.searched_by(Default::default());
