@@ -53,7 +53,7 @@ use lg_types::{Key, KeyRange, Result, TableId};
 use lg_value::{Context, Row, Type, Value};
 
 pub use bind::{Bound, Effort, Literals, Namespace, SYSTEM_COLUMNS, Yields, data_type, declared_type};
-pub use bind::{Found, IN_TRIGGER, NamedColumns, Notes, TRANSITION_TABLE, Within, take_notes};
+pub use bind::{Found, IN_TRIGGER, NamedColumns, Notes, TRANSITION_TABLE, UsedField, Within, take_notes};
 pub use engine::{Engine, Rows};
 pub use operator::by_rows;
 pub use optimize::push as push_conditions;

@@ -34,6 +34,12 @@ pub trait System: Send + Sync + 'static {
     /// must mean the same in every execution of the statement.
     fn function(&self, typer: &mut Typer, name: &str, args: &mut Vec<Argument>) -> Result<Option<Expr>>;
 
+    /// Whether the role that `catalog` is searched by may use the schemas that `written` names in quotes, or before an
+    /// extension's function.
+    fn may_name(&self, _catalog: &lg_catalog::Catalog, _written: &ast::Expr) -> bool {
+        true
+    }
+
     /// The statement has a constant expression that fails. It can be prepared or define a view, but not run.
     fn note_failing_constant(&self, _error: Error) {}
 

@@ -1,6 +1,10 @@
 //! A body that only computes a value from its arguments.
 
+use std::sync::Arc;
+
+use lg_catalog::Variables;
 use lg_syntax::ast::{self, Command, Data, Expr};
+use lg_value::Type;
 
 use crate::builder::{OF_TRIGGERS, parts_of};
 use crate::code::{Code, Source, Sql, Step};
@@ -14,13 +18,24 @@ pub enum Formula {
     If(Expr, Box<[Formula; 2]>),
 }
 
+/// A statement's text, and the names and types of its own parameters.
+type Typed<'a> = (&'a str, Option<Arc<Variables>>, Vec<Type>);
+
 impl Formula {
     /// Whether it names a user's type.
     pub fn names_type(&self) -> bool {
+        self.any_part(is_cast_to_own_type)
+    }
+
+    pub fn any_part(&self, test: impl Fn(&Expr) -> bool) -> bool {
+        self.exprs().into_iter().any(|own| ast::any_expr(own, &test))
+    }
+
+    pub fn exprs(&self) -> Vec<&Expr> {
         match self {
-            Formula::Value(value) => ast::any_expr(value, is_cast_to_own_type),
+            Formula::Value(value) => vec![value],
             Formula::If(condition, branches) => {
-                ast::any_expr(condition, is_cast_to_own_type) || branches.iter().any(|own| own.names_type())
+                [vec![condition], branches[0].exprs(), branches[1].exprs()].concat()
             }
         }
     }
@@ -44,6 +59,19 @@ impl Code {
             }
         }
         None
+    }
+
+    /// Of a body in SQL whose parameters have these `types`.
+    pub fn first_statement(&self, types: &[Option<Type>]) -> Option<Typed<'_>> {
+        let (Step::ReturnRows(sql) | Step::Discard(sql)) = self.steps.first()? else { return None };
+        let type_of = |Source { slot, field }: &Source| match (types.get(*slot)?.as_ref()?, field) {
+            (Type::Record(fields), Some(name)) => {
+                Some(fields[fields.names().position(|own| own == *name)?].clone())
+            }
+            (ty, field) => field.is_none().then(|| ty.clone()),
+        };
+        let params = sql.sources.iter().map(|own| own.as_ref().and_then(type_of).unwrap_or(Type::Void));
+        Some((&sql.text, sql.variables.clone(), params.collect()))
     }
 
     pub fn formula(&self) -> Option<Formula> {

@@ -19,6 +19,7 @@ pub(super) fn refuses_spaces(table: &Table, position: usize) -> bool {
 impl Binder<'_> {
     /// Conditions that are true, or else fail with the error for a `value` that breaks a rule of `domain`.
     pub(super) fn domain_tests(&mut self, domain: Option<Oid>, value: &Expr) -> Result<Vec<Expr>> {
+        self.weigh(|scales| scales.domain(domain))?;
         let (catalog, mut rules) = (self.catalog, Vec::new());
         let domains = Vec::from_iter(catalog.domains(domain));
         for (ty, domain) in domains.iter().rev() {
@@ -114,14 +115,15 @@ impl Binder<'_> {
     pub(super) fn within_domain(&mut self, value: Expr, to: &ast::TypeName) -> Result<Expr> {
         if matches!(value.ty.element().unwrap_or(&value.ty), Type::Record(_)) {
             // Its fields may be a table's columns, and no literal of it is rewritten when their types change.
-            let is_stored = self.within.is_some() || self.notes.is_some() || self.is_in_definition();
+            let is_view = self.notes.as_ref().is_some_and(|own| !own.are_on_body);
+            let is_stored = self.within.is_some() || is_view || self.is_in_definition();
             refuse([(is_stored, "a cast to a composite type in a definition")])?;
             self.system.note_definition();
         }
         let value = super::types::as_one_value(value);
         let Some(own) = to.name.user_type(self.catalog) else { return Ok(value) };
         self.system.note_definition();
-        if to.name.bare().is_none() && self.within.is_none() && !self.is_in_definition() {
+        if to.name.bare().is_none() && self.names_need_usage() {
             self.type_schemas.push(own.name.schema);
         }
         if std::mem::take(&mut self.casts_to_own_domain) {
@@ -146,7 +148,8 @@ impl Binder<'_> {
         args: &mut Vec<Argument>,
     ) -> Result<Option<Expr>> {
         let Some((extension, name)) = Available::with_function(called) else { return Ok(None) };
-        if self.catalog.extension_with(called).is_none() || args.iter().any(|arg| arg.name.is_some()) {
+        let is_there = self.has_all_extensions || self.catalog.extension_with(called).is_some();
+        if !is_there || args.iter().any(|arg| arg.name.is_some()) {
             return Err(missing::no_function(called, &Vec::from_iter(args.iter().map(|arg| &arg.value.ty))));
         } else if extension.refuses(name) {
             return Err(Error::unsupported(format_args!("the function {name} of {}", extension.name)));

@@ -317,6 +317,7 @@ impl Binder<'_> {
                         "materialized view \"{name}\" has not been populated"
                     ));
                 }
+                self.weigh(|scales| scales.indexes(table))?;
                 let item = self.table_as(table, &name);
                 self.note_table(written, table, &item.fields);
                 return Ok(item);
@@ -512,6 +513,7 @@ impl Binder<'_> {
                 "a column definition list is only allowed for functions returning \"record\""
             ));
         }
+        let row_of = self.routines.named_result.take().filter(|_| is_routine);
         let mut headings =
             vec![self.routines.heading.take().filter(|_| is_routine).unwrap_or(heading); exprs.len()];
         let is_scalar = columns.is_empty() && !matches!(exprs[0].ty, Type::Record(_));
@@ -538,6 +540,9 @@ impl Binder<'_> {
             _ => plan.compute(ordinal.map(|column| (column, expr::int(1))).into_iter().collect()),
         };
         let rooted = self.materialize(plan, headings.iter().map(String::as_str).zip(exprs));
+        if let Some(relation) = row_of {
+            self.note_row_of(relation, &rooted.columns);
+        }
         let item = Item::new(Some(name), (headings, rooted));
         Ok(if is_scalar && item.fields.len() == 1 { item.with_row(|_| InRow::Alone) } else { item })
     }

@@ -30,6 +30,7 @@ impl Binder<'_> {
         outputs: &mut [Output],
     ) -> Result<Option<Sets>> {
         let has_sets = items.iter().any(|item| !matches!(item, ast::Grouping::Keys(_)));
+        self.level().has_sets = has_sets;
         let (mut keys, mut sets) = (Keys { outputs, has_sets, shown: Vec::new() }, vec![Vec::new()]);
         for item in items {
             let choices =

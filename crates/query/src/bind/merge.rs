@@ -46,6 +46,7 @@ impl Joined {
 impl Binder<'_> {
     pub(super) fn merge(&mut self, merge: &ast::Merge) -> Result<Relation> {
         let table = self.namespace().table_to_write(&merge.table.name)?.clone();
+        self.weigh(|scales| scales.write(&table))?;
         self.in_level(|binder| {
             let joined = binder.join_for_merge(merge, &table)?;
             let (choice, chosen) =

@@ -9,6 +9,7 @@ mod collation;
 mod constants;
 mod declaration;
 mod defined;
+mod effort;
 mod first;
 mod from;
 mod group;
@@ -52,7 +53,7 @@ pub use trigger::{IN_TRIGGER, TRANSITION_TABLE};
 pub use types::data_type;
 
 pub use self::named::{NamedColumns, Within};
-pub use self::notes::{Found, Notes, take_notes};
+pub use self::notes::{Found, Notes, UsedField, take_notes};
 use crate::plan::{Call, Column, Id, Ids, Names, Op, Plan, Rooted, expr};
 use crate::{Origin, System};
 
@@ -83,6 +84,8 @@ struct Binder<'a> {
     system_tables: Vec<String>,
     privileges: Vec<(FullName, Privilege)>,
     effort: Effort,
+    /// The bytes of definitions that it has read, while it must be brief.
+    weight: usize,
     relation_count: usize,
     /// The columns of stored tables, with their domains.
     stored: HashMap<Id, Option<Oid>>,
@@ -101,6 +104,8 @@ struct Binder<'a> {
     ctes: Vec<query::Cte>,
     row_names: whole_row::RowNames,
     routines: routine::Routines,
+    /// Extensions are built in, so this one need not ask whether, or where, one was created.
+    has_all_extensions: bool,
     /// The type and the fields of each whole row so far.
     whole_rows: Vec<(Type, Vec<Field>)>,
     param_domains: Vec<(usize, Oid)>,
@@ -135,6 +140,8 @@ struct Level {
     steps: Vec<Op>,
     /// Those inside aggregates' arguments, which must run before grouping.
     early_steps: Vec<Op>,
+    /// From its `GROUP BY` on, if that has grouping sets.
+    has_sets: bool,
     /// The `GROUP BY` items, as written and as bound.
     grouped: Vec<(ast::Expr, Expr)>,
     /// What subqueries call the columns that the keys of grouping sets are computed from.
@@ -220,6 +227,7 @@ impl<'a> Binder<'a> {
             system_tables: Vec::new(),
             privileges: Vec::new(),
             effort: Effort::Full,
+            weight: 0,
             relation_count: 0,
             stored: HashMap::default(),
             within: None,
@@ -232,6 +240,7 @@ impl<'a> Binder<'a> {
             ctes: Vec::new(),
             row_names: Default::default(),
             routines: Default::default(),
+            has_all_extensions: false,
             whole_rows: Vec::new(),
             param_domains: Vec::new(),
             returned_params: Vec::new(),

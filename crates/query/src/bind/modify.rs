@@ -104,6 +104,7 @@ impl Binder<'_> {
     /// The stored table that a statement writes or locks. A `WITH` query of the same name does not hide it.
     pub(super) fn target_table(&mut self, name: &ast::Name, privilege: Privilege) -> Result<Arc<Table>> {
         let table = self.namespace().table_to_write(name)?;
+        self.weigh(|scales| scales.write(table))?;
         self.privileges.push((table.name.clone(), privilege));
         Ok(table.clone())
     }

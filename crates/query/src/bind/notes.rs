@@ -14,7 +14,7 @@ use lg_value::{Expr, Type};
 use super::types::declared_columns;
 use super::{Binder, Field, Namespace};
 use crate::System;
-use crate::plan::{Id, expr};
+use crate::plan::{Column, Id, expr};
 
 #[derive(Default)]
 pub struct Notes {
@@ -32,9 +32,18 @@ pub struct Notes {
     pub has_narrowed: bool,
     /// For each output, whether a table or a cast gave it its type.
     pub declared: Vec<bool>,
+    /// The columns of tables and views that it takes from functions' rows, in the order of their uses.
+    pub fields: Vec<UsedField>,
+    /// They are on a function's body, which is kept as text.
+    pub(super) are_on_body: bool,
+    /// For a column of a function's row, if that is a table's or a view's.
+    field_origins: BTreeMap<Id, UsedField>,
     /// For a table's column: the place of the table, and the column's position.
     origins: BTreeMap<Id, (usize, usize)>,
 }
+
+/// A relation, and the position of its column.
+pub type UsedField = (lg_catalog::Oid, usize);
 
 #[derive(Default)]
 pub struct Found {
@@ -71,6 +80,18 @@ pub fn take_notes(
             ..binder.notes.unwrap_or_default()
         },
     ))
+}
+
+impl Namespace<'_> {
+    /// The relations, functions and literals of a query that has parameters.
+    pub fn notes_on_body(self, query: &ast::Query, params: Vec<Type>) -> Result<Notes> {
+        let mut binder = Binder::with_typer(self, Typer { params, ..Typer::noting_literals() });
+        binder.notes = Some(Notes { are_on_body: true, ..Notes::default() });
+        binder.foresee_whole_rows(query);
+        binder.settled_query(query)?;
+        let (literals, routines) = (binder.typer.literals.unwrap_or_default(), binder.routines.written());
+        Ok(Notes { literals, routines, ..binder.notes.unwrap_or_default() })
+    }
 }
 
 impl Notes {
@@ -113,6 +134,18 @@ impl Binder<'_> {
 
     pub(super) fn note_use(&mut self, used: &Expr) {
         self.note_among(used, |table| &mut table.used);
+        if let Some(notes) = &mut self.notes {
+            notes.fields.extend(expr::as_column(used).and_then(|id| notes.field_origins.get(&id)));
+        }
+    }
+
+    /// These are the columns of a function in `FROM`, whose rows are those of `relation`.
+    pub(super) fn note_row_of(&mut self, relation: lg_catalog::Oid, columns: &[Column]) {
+        if let Some(notes) = &mut self.notes {
+            let origins =
+                self.catalog.columns(relation).into_iter().map(|(position, _)| (relation, position));
+            notes.field_origins.extend(columns.iter().map(|own| own.id).zip(origins));
+        }
     }
 
     fn note_among(&mut self, used: &Expr, list: fn(&mut Found) -> &mut BTreeSet<usize>) {

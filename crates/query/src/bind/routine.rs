@@ -4,15 +4,24 @@ mod inline;
 mod overload;
 mod place;
 
+use std::sync::Arc;
+
 use lg_bind::Argument;
-use lg_catalog::{Catalog, Declared, Oid, Precedence, Routine, Volatility};
+use lg_catalog::{Catalog, Declared, Definition, Oid, Precedence, Routine, Volatility};
+use lg_routine::Formula;
 use lg_syntax::ast;
-use lg_types::{Error, Result, SqlState, error};
+use lg_types::{Error, HashMap, Result, SqlState, error};
 use lg_value::{Coercion, Expr, Fields, Kind, Type};
 
+pub(super) use self::inline::IN_BODY;
 use self::overload::{Given, Match};
 use super::{Binder, Clause, Field, Reach, refuse};
 use crate::plan::expr::{self, ROUTINE, STABLE_ROUTINE};
+
+/// Of bodies and parameters' defaults within each other. Each may be as deep as any expression.
+const MAX_DEPTH: usize = 8;
+/// Defaults that call each other twice double with each level.
+const MAX_DEFAULT_BYTES: usize = 8 << 20;
 
 #[derive(Default)]
 pub struct Routines {
@@ -22,9 +31,26 @@ pub struct Routines {
     pub listed: Option<Type>,
     /// What the last function calls its one output.
     pub heading: Option<String>,
-    /// Those whose bodies are being put in their calls' places, and how many have been.
+    /// The user's type, table or view that the last function returns.
+    pub named_result: Option<Oid>,
+    /// No name finds one.
+    pub are_hidden: bool,
+    /// The calls are in an index, a check, a generated column or a trigger's condition, or in the defaults that those leave to.
+    pub are_stored: bool,
+    /// Those whose bodies are being put in their calls' places.
     inlining: Vec<Oid>,
+    /// Those bodies, and the defaults that are being bound.
+    depth: usize,
+    work: Work,
+}
+
+/// What one statement has done for its calls so far.
+#[derive(Default)]
+struct Work {
+    formulas: HashMap<Oid, Option<Arc<Formula>>>,
     inlined: usize,
+    body_bytes: usize,
+    default_bytes: usize,
 }
 
 impl Routines {
@@ -53,19 +79,26 @@ pub fn declared_type(written: &ast::TypeName, catalog: &Catalog) -> Result<Decla
 impl Binder<'_> {
     pub(super) fn names_routine(&self, call: &ast::Call) -> bool {
         call.is_of_procedure
-            || self.catalog.routines_named(&call.name.qualifier, &call.name.name).next().is_some()
+            || !self.routines.are_hidden
+                && self.catalog.routines_named(&call.name.qualifier, &call.name.name).next().is_some()
     }
 
     /// As [`lg_bind::Scope::routine`].
     pub(super) fn call_routine(&mut self, call: &ast::Call, args: Vec<Argument>) -> Result<Expr> {
         let found = overload::choose(self.catalog, call, &args)?;
-        let (routine, is_stored) = (found.routine, self.within.is_some() || self.is_in_definition());
+        let routine = found.routine;
+        self.weigh(|scales| scales.routine(routine))?;
         let is_written = self.within.is_none() && self.typer.literals.is_some();
         self.routines.called.push((is_written.then_some(call.name.span.start), routine.oid));
-        self.type_schemas.extend((!is_stored && call.name.bare().is_none()).then_some(routine.name.schema));
+        self.type_schemas
+            .extend((self.names_need_usage() && call.name.bare().is_none()).then_some(routine.name.schema));
         self.typer.has_passing_constant |= routine.traits.volatility != Volatility::Immutable;
         let (args, ty) = (self.routine_arguments(&found, args)?, self.result_type(&found)?);
-        if let Some(value) = self.inline(routine, &args, &ty) {
+        let inlined = self.inline(routine, &args, &ty);
+        self.routines.named_result = routine.returns.named();
+        // Its body may have had no time for its own calls.
+        self.weigh(|_| Some(()))?;
+        if let Some(value) = inlined {
             self.routines.heading = heading_of(routine);
             return Ok(value);
         }
@@ -114,14 +147,8 @@ impl Binder<'_> {
                         .map(|own| self.typer.coerce(own.value.clone(), element, Coercion::Implicit));
                     Expr::new(Kind::List, ty.clone(), items.collect::<Result<_>>()?)
                 }
-                (Given::Default, default) => {
-                    let written = lg_syntax::expression(&String::from_iter(
-                        default.iter().map(|own| own.sql(self.catalog)),
-                    ))?;
-                    self.without_notes(|own| {
-                        own.over_row(None, "DEFAULT expressions", |own| lg_bind::bind(own, &written))
-                    })?
-                }
+                (Given::Default, Some(default)) => self.default_argument(found.routine, default)?,
+                (Given::Default, None) => return Err(Error::internal("an argument is missing")),
             };
             all.push(match parameter.ty {
                 Declared::Record => self.typer.settle(value)?,
@@ -133,6 +160,37 @@ impl Binder<'_> {
             });
         }
         Ok(all)
+    }
+
+    fn default_argument(&mut self, routine: &Routine, default: &Definition) -> Result<Expr> {
+        let too_complex = || {
+            error!(
+                STATEMENT_TOO_COMPLEX,
+                "the defaults of {} {} are too deep or too large",
+                routine.noun(),
+                routine.name
+            )
+        };
+        let text = default.sql(self.catalog);
+        self.routines.work.default_bytes += text.len();
+        if self.routines.depth >= MAX_DEPTH || self.routines.work.default_bytes > MAX_DEFAULT_BYTES {
+            return Err(too_complex());
+        }
+        let written = lg_syntax::expression(&text)?;
+        // A default's calls are stored if the call that it is for is.
+        let are_stored = self.routines.are_stored;
+        self.routines.depth += 1;
+        let bound = self.without_notes(|own| {
+            own.over_row(None, "DEFAULT expressions", |own| {
+                own.routines.are_stored = are_stored;
+                lg_bind::bind(own, &written)
+            })
+        });
+        self.routines.depth -= 1;
+        let is_nested = self.routines.depth > 0;
+        bound.and_then(|own| {
+            (!is_nested || expr::is_of_safe_size(&own)).then_some(own).ok_or_else(too_complex)
+        })
     }
 
     /// That of one row, if it returns a set.

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use lg_catalog::{Check, Definition, Index, Indexed, Oid, Table};
 use lg_syntax::ast;
-use lg_types::{Result, error};
+use lg_types::{Error, Result, error};
 use lg_value::typing::Typer;
 use lg_value::{Constraint, Derived, Expr};
 
+use super::routine::IN_BODY;
 use super::{Binder, Clause, Level, Namespace, Reach};
 use crate::plan::{BoundIndex, expr};
 use crate::{Effect, misplaced_call};
@@ -63,7 +64,7 @@ impl Namespace<'_> {
             );
             let bound = self.scalar(typer, Some(table), &written, "index expressions")?;
             is_mutable.set(is_mutable.get() || !typer.is_immutable(&bound));
-            finish(typer, bound)
+            finish(typer, without_calls(bound, || format!("the index \"{}\"", index.name))?)
         };
         let values = index.keys.iter().map(|key| match &key.value {
             Indexed::Column(position) => Ok(Expr::column(*position, key.ty(table).clone())),
@@ -83,6 +84,14 @@ impl Namespace<'_> {
     /// All of a table's `NOT NULL` and `CHECK` constraints.
     pub fn constraints(self, table: &Table) -> Result<Vec<Constraint>> {
         Binder::new(self).constraints(table, |_| true)
+    }
+}
+
+/// Only a definition that is damaged has a call that is not inlined.
+fn without_calls(value: Expr, place: impl Fn() -> String) -> Result<Expr> {
+    match expr::calls_routine(&value) {
+        true => Err(Error::unsupported(format_args!("a function that is not inlined, in {},", place()))),
+        false => Ok(value),
     }
 }
 
@@ -138,6 +147,11 @@ impl Binder<'_> {
         self.over_one_row.is_some_and(|clause| !clause.starts_with("ON CONFLICT"))
     }
 
+    /// A stored definition had its names looked up when it was made. A function's body did not.
+    pub(super) fn names_need_usage(&self) -> bool {
+        self.within.is_none() && (!self.is_in_definition() || self.over_one_row == Some(IN_BODY))
+    }
+
     fn seeing_only<T>(
         &mut self,
         fields: Vec<super::Field>,
@@ -146,8 +160,11 @@ impl Binder<'_> {
     ) -> Result<T> {
         let level = Level { fields, clause: Clause::Scalar(clause), ..Level::default() };
         let around = (std::mem::replace(&mut self.levels, vec![level]), self.over_one_row.replace(clause));
+        let is_stored = self.is_in_definition() && !matches!(clause, "DEFAULT expressions" | IN_BODY);
+        let were_stored = std::mem::replace(&mut self.routines.are_stored, is_stored);
         let result = work(self);
         (self.levels, self.over_one_row) = around;
+        self.routines.are_stored = were_stored;
         result
     }
 
@@ -189,6 +206,7 @@ impl Binder<'_> {
             let written = lg_syntax::expression(&definition.sql_in(self.catalog, Some(table)))?;
             let bind = |binder: &mut Self| binder.without_notes(|binder| lg_bind::bind(binder, &written));
             let bound = self.over_row(Some(table), "generated columns", bind)?;
+            let bound = without_calls(bound, || format!("the generated column \"{}\"", column.name))?;
             all.push((position, column.assign(&mut self.typer, bound)?));
         }
         Ok(all)

@@ -24,7 +24,7 @@ impl Namespace<'_> {
         events: &[Event],
         sets: impl Fn(usize) -> bool,
     ) -> Result<Option<Arc<Triggers>>> {
-        let mut all = Vec::new();
+        let mut all = Vec::<BoundTrigger>::new();
         for trigger in &table.triggers {
             for &event in events.iter().filter(|&&event| trigger.fires_on(event, &sets)) {
                 all.push(self.trigger(table, trigger, event)?);
@@ -32,7 +32,10 @@ impl Namespace<'_> {
         }
         Ok((!all.is_empty()).then(|| {
             let fields = Fields::named(table.visible().map(|(_, own)| (own.name.clone(), own.ty.clone())));
+            let assigned = all.iter().flat_map(|own| &own.assignments).flatten().map(|own| &own.1);
+            let may_be_slow = Expr::are_slow(assigned.chain(all.iter().flat_map(|own| &own.condition)));
             Arc::new(Triggers {
+                may_be_slow,
                 table: table.clone(),
                 row_type: Type::Record(fields),
                 events: events.into(),
@@ -79,9 +82,11 @@ impl Binder<'_> {
         if function.traits.settings.keys().any(|name| name != "search_path") {
             return None;
         }
+        self.routines.are_hidden = true;
         let mut all = Vec::new();
         for (field, written) in lg_routine::compile(function).ok()?.assignments()? {
-            let position = table.position(&field).ok()?;
+            let position =
+                table.position(&field).ok().filter(|_| self.system.may_name(self.catalog, &written))?;
             let value = self.over_row(Some(table), IN_TRIGGER, |own| lg_bind::bind(own, &written)).ok()?;
             all.push((position, table.columns[position].assign(&mut self.typer, value).ok()?));
         }

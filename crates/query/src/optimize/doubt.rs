@@ -1,7 +1,8 @@
 //! Subqueries in branches that would be plain joins, were it known that they do not fail on the data at hand.
 
-use lg_value::{Expr, Kind, Type};
+use lg_value::{Expr, Type};
 
+pub(super) use crate::plan::expr::computes;
 use crate::plan::{Id, Ids, Join, JoinKind, Op, Plan, Reduce, Source, expr};
 
 /// What one planning of a query is told, and what it asks.
@@ -106,15 +107,4 @@ pub(super) fn may_fail(op: &Op) -> bool {
         _ => false,
     };
     !is_safe || op.exprs().into_iter().any(|expr| expr.any(&mut computes))
-}
-
-/// This part, whatever its arguments are, may fail.
-pub(super) fn computes(part: &Expr) -> bool {
-    match part.kind {
-        Kind::Cast(_) => !matches!(
-            (&part.args[0].ty, &part.ty),
-            (Type::Int2 | Type::Int4, Type::Int4 | Type::Int8) | (Type::Varchar(_), Type::Text)
-        ),
-        ref kind => matches!(kind, Kind::Arithmetic(_) | Kind::Call(_) | Kind::External(_) | Kind::NullIf),
-    }
 }

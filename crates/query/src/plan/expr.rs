@@ -85,6 +85,30 @@ pub fn only_if(condition: Expr, value: Expr) -> Expr {
     Expr::new(Kind::Case, ty.clone(), vec![condition, value, null(ty)])
 }
 
+/// `value`, once each of `first` has been computed in vain.
+pub fn after(first: Vec<Expr>, value: Expr) -> Expr {
+    if first.is_empty() {
+        return value;
+    }
+    only_if(all(first.into_iter().map(|own| not(is_null(is_null(own)))).collect()), value)
+}
+
+/// This part, whatever its arguments are, may fail.
+pub fn computes(part: &Expr) -> bool {
+    match part.kind {
+        Kind::Cast(_) => !matches!(
+            (&part.args[0].ty, &part.ty),
+            (Type::Int2 | Type::Int4, Type::Int4 | Type::Int8) | (Type::Varchar(_), Type::Text)
+        ),
+        ref kind => matches!(kind, Kind::Arithmetic(_) | Kind::Call(_) | Kind::External(_) | Kind::NullIf),
+    }
+}
+
+/// A call without arguments, such as `now()`, has nothing to fail on.
+pub fn may_fail(expr: &Expr) -> bool {
+    expr.any(&mut |part| computes(part) && !part.args.is_empty())
+}
+
 /// As `condition`, but it passes a row on which that fails. It only spares work: something later must decide.
 pub fn passing_failures(condition: Expr) -> Expr {
     let or =

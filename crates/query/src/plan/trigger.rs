@@ -16,6 +16,8 @@ pub struct Triggers {
     pub events: Vec<Event>,
     /// In the order of their names. There is at least one.
     pub all: Vec<BoundTrigger>,
+    /// As [`Expr::may_be_slow`], for their conditions and assignments together.
+    pub may_be_slow: bool,
 }
 
 /// Its expressions are over the positions of the old row, followed by those of the new one.
@@ -74,9 +76,13 @@ impl Triggers {
                 let (mut value, replaced) = (over_old_row(&set, value)?, value_in(&set, *at));
                 if expr::needs_gateway(&replaced) {
                     return None;
-                } else if let Some(condition) = &condition {
+                } else if expr::may_fail(&replaced) {
+                    value = expr::after(vec![replaced.clone()], value);
+                }
+                if let Some(condition) = &condition {
                     value = Expr::new(Kind::Case, value.ty.clone(), vec![condition.clone(), value, replaced]);
                 }
+                expr::is_of_safe_size(&value).then_some(())?;
                 set.retain(|own| own.0 != *at);
                 set.push((*at, value));
             }

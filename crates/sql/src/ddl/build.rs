@@ -178,12 +178,19 @@ impl Build {
         }
     }
 
-    /// Its finished fill for an index like `wanted`, if it has one.
-    pub fn take(&mut self, table: &Table, wanted: &Index) -> Option<Fill> {
+    /// Its finished fill for an index like `wanted`, if it has one. A function or a collation may have changed meanwhile,
+    /// so that must also be `bound` alike.
+    pub fn take(&mut self, table: &Table, wanted: &Index, bound: &BoundIndex) -> Option<Fill> {
         let has_its_type =
             |at: usize| self.table.columns.get(at).is_some_and(|own| own.ty == table.columns[at].ty);
         (table.id == self.table.id && wanted.columns_read().into_iter().all(has_its_type)).then_some(())?;
-        let position = self.fills.iter().position(|(own, ..)| own.is_like(wanted))?;
+        let computed = |index: &BoundIndex| {
+            Vec::from_iter(index.keys.iter().map(|key| &key.expr).chain(&index.predicate).cloned())
+        };
+        let position = self
+            .fills
+            .iter()
+            .position(|(own, was, _)| own.is_like(wanted) && computed(was) == computed(bound))?;
         Some(self.fills.remove(position).2)
     }
 }

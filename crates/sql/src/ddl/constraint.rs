@@ -7,6 +7,7 @@ use lg_types::{Result, error};
 use super::column::{hide_column, row_id_column};
 use super::{Editor, check_name, free_name};
 use crate::syntax::refuse;
+use crate::system::Vocabulary;
 
 /// A constraint or index, as a statement asks for it.
 pub(super) struct Declared {
@@ -199,7 +200,12 @@ impl Editor<'_> {
     }
 
     async fn build_index(&mut self, table: &mut Table, mut index: Index) -> Result<()> {
-        if let Some(fill) = self.built.as_mut().and_then(|built| built.take(table, &index)) {
+        let names = Vocabulary::beside(&self.catalog);
+        if let Some(fill) = self
+            .built
+            .as_mut()
+            .and_then(|built| built.take(table, &index, &*names.index(table, &index).ok()?))
+        {
             table.indexes.push(Index { id: fill.id, ..index });
             self.session.transaction.fills.push(fill);
             return self.finish_fills().await;

@@ -1,6 +1,6 @@
 //! Rules that go by what a statement has really changed, so that no form of it can pass them by.
 
-use lg_catalog::{Change, Entry, FullName, Privilege, Space};
+use lg_catalog::{Change, Entry, FullName, Privilege, Role, Space};
 use lg_syntax::ast::{self, Define};
 use lg_types::{Error, Result};
 
@@ -10,6 +10,10 @@ use super::rebase::{concurrent_change, is_temporary};
 impl Editor<'_> {
     pub(super) fn check_effects(&self, statement: &Define) -> Result<()> {
         self.check_lifetimes()?;
+        // A backup's own definitions come back as they were.
+        let is_restored =
+            |own: &Entry| own.access().is_some_and(|own| own.owner.starts_with(Role::UNFINISHED));
+        crate::resolve::check_calls(&self.before, &self.catalog, |own| !is_restored(own))?;
         if self.is_private {
             // A name that was missing a moment ago may now mean something that lasts.
             let is_own = |change| is_temporary(change, &self.before, &self.catalog);

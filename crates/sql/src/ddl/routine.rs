@@ -61,6 +61,9 @@ impl Editor<'_> {
                     .warn(error!(WARNING, "{noun} {name} will fail if it reaches this: {}", refusal.message));
             }
         }
+        if create.options.iter().any(|own| matches!(own, RoutineOption::Value(_))) {
+            self.fix_names_in(&mut routine)?;
+        }
         let old = self
             .catalog
             .overloads(routine.name.schema, &routine.name)
@@ -80,6 +83,22 @@ impl Editor<'_> {
         }
         self.put_routine(routine)?;
         Ok(["CREATE FUNCTION", "CREATE PROCEDURE"][create.kind as usize])
+    }
+
+    /// For a body of the form `RETURN value`.
+    fn fix_names_in(&mut self, routine: &mut Routine) -> Result<()> {
+        if routine.parameters.iter().any(|own| own.ty.is_polymorphic()) {
+            return Err(invalid(
+                "SQL function with unquoted function body cannot have polymorphic arguments",
+            ));
+        }
+        match self.resolver()?.qualified_body(routine) {
+            Ok(body) => routine.body = body,
+            // It fails when it is called.
+            Err(lack) if lack.state == SqlState::FEATURE_NOT_SUPPORTED && !routine.traits.is_definer => {}
+            Err(error) => return Err(Error { position: None, ..error }),
+        }
+        Ok(())
     }
 
     fn declared(&self, written: &RoutineType) -> Result<Declared> {

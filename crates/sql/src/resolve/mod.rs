@@ -4,6 +4,8 @@
 //! are then replaced. All else stays as it was written.
 
 mod as_before;
+mod body;
+mod calls;
 mod constants;
 mod defined;
 mod labels;
@@ -19,6 +21,7 @@ use lg_types::{Error, Result, SqlState, error};
 use lg_value::typing::Typer;
 use lg_value::{Context, Expr, Kind, Type};
 
+pub use calls::check_calls;
 pub use labels::with_renamed_labels;
 pub use upgrade::upgrade;
 pub use usage::{check_type_name, check_written_names};

@@ -113,6 +113,7 @@ impl Executor<'_> {
         role: Option<&'a str>,
     ) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
+            self.session.venue.heavy_if(triggers.may_be_slow).await;
             self.attempt.lets_routines_write |= triggers.interrupt();
             self.attempt.firings.owed().role = role.map(Into::into);
             for &event in &triggers.events {
@@ -233,7 +234,6 @@ impl Executor<'_> {
         rows: [Option<&[Value]>; 2],
     ) -> Result<bool> {
         let Some(condition) = &own.condition else { return Ok(true) };
-        self.session.venue.heavy_if(condition.may_be_slow()).await;
         let (both, arguments) =
             (side_by_side(triggers, rows), Arguments::new(Vec::new(), self.session.context()));
         Ok(self.evaluate(condition, arguments.over(&both), 1).await? == Value::Bool(true))

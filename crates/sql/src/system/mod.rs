@@ -167,6 +167,10 @@ fn millis(time: std::time::Duration) -> Value {
 
 #[async_trait::async_trait]
 impl System for Viewer {
+    fn may_name(&self, catalog: &Catalog, written: &ast::Expr) -> bool {
+        Vocabulary.may_name(catalog, written)
+    }
+
     fn note_definition(&self) {
         self.names_definition.store(true, Relaxed);
     }

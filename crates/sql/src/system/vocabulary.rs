@@ -20,6 +20,10 @@ impl Vocabulary {
 
 #[async_trait::async_trait]
 impl System for Vocabulary {
+    fn may_name(&self, catalog: &Catalog, written: &ast::Expr) -> bool {
+        crate::resolve::check_written_names(catalog, written).is_ok()
+    }
+
     fn table(&self, schema: Option<&str>, name: &str) -> Option<SystemTable> {
         super::cluster_table(schema, name).or_else(|| super::catalog_table(schema, name))
     }

@@ -27,6 +27,7 @@ impl Executor<'_> {
         }
         let Graft { added, namesakes, .. } = Graft::plan(&saved, &editor.catalog, restore, &role)?;
         editor.check_go_on(&namesakes, &rows).await?;
+        check_calls_beside(&editor.catalog, &added)?;
         if restore.is_trial {
             return Ok(());
         }
@@ -36,6 +37,7 @@ impl Executor<'_> {
         // The catalog may have changed meanwhile.
         let Graft { added, removed, namesakes, version } =
             Graft::plan(&saved, &editor.catalog, restore, &role)?;
+        check_calls_beside(&editor.catalog, &added)?;
         for (sequence, step) in editor.check_go_on(&namesakes, &rows).await? {
             if restore.is_own_past && editor.is_unset_since(sequence, restore).await.unwrap_or(false) {
                 continue;
@@ -181,6 +183,13 @@ impl Editor<'_> {
         self.catalog.put(Sequence { counter, ..saved.clone() });
         Ok(())
     }
+}
+
+/// The cluster's overloads and the backup's must not take each other's calls.
+fn check_calls_beside(present: &Catalog, added: &[Entry]) -> Result<()> {
+    let mut merged = present.clone();
+    added.iter().for_each(|entry| merged.put(entry.clone()));
+    crate::resolve::check_calls(present, &merged, |_| true)
 }
 
 /// `saved` with the letters that the table's database has now, if that cannot go back to the saved ones, and the table

@@ -108,6 +108,10 @@ impl Executor<'_> {
                 children => break (rules, children?),
             }
         };
+        if let Some(rule) = rules.iter().find(|own| !own.only_checks()) {
+            let is_brief = Vocabulary::beside(&self.session.catalog()).binds_briefly(&rule.link.child);
+            self.session.venue.heavy_if(!is_brief).await;
+        }
         let triggers = self.triggers_for(&rules)?;
         let writes = !children.is_empty() || triggers.is_some();
         let settled = match triggers {

@@ -1,0 +1,8 @@
+# A function that was replaced during its index's build left old entries
+
+- **Found by** a model that tested functions and triggers.
+- **Showed:** lookups missed rows, and a unique index admitted a duplicate.
+- **Cause:** a finished build was accepted if the index's text and its columns' types were the same.
+- **Fix:** its bound expressions must be the same too, or the index is built again.
+- **Cost:** that second build holds the table's lease.
+- **Test:** `function_replaced_beside_index_build_corrupts_it.py`.
