@@ -5,4 +5,4 @@
 - **Cause.** The rows that were read ahead for an inner walk lay in one field of the trial. If that walk never came, the outer walk's next page took them, and matched them by key alone.
 - **Fix.** Each walk owns its foresight, and passes it down. The one place that takes it from the field checks its table and name.
 - **Cost.** None.
-- **Test.** `tests/faults/fixed/limit_shows_other_tables_row.py`.
+- **Test.** `tests/faults/fixed/limit_shows_other_tables_row.py`, and other forms in `tests/clients/test_remembered.py`.

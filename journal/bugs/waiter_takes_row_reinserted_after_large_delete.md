@@ -5,4 +5,4 @@
 - **Cause.** A load passes through no memtable, and was noted nowhere else.
 - **Fix.** An owner does not know a load's keys, so one that deletes any counts as having deleted all.
 - **Cost.** Whoever waits across such a load, for a row that is then newer than its snapshot, starts again.
-- **Test.** `tests/faults/fixed/waiter_takes_row_reinserted_after_large_delete.py`.
+- **Test.** `tests/faults/fixed/waiter_takes_row_reinserted_after_large_delete.py`, and other forms in `tests/clients/test_remembered.py`.
