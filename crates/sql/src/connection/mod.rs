@@ -439,7 +439,7 @@ impl Connection {
         match self.is_in_implicit() {
             true => {
                 executor!(self).prepare_commit(&mut watch!(self)).await?;
-                Box::pin(self.session.commit()).await
+                Box::pin(self.session.commit(&mut watch!(self))).await
             }
             false => Ok(()),
         }

@@ -80,6 +80,8 @@ pub struct Draft {
     pub current: Arc<Catalog>,
     /// Storage that this transaction has made.
     pub created: Vec<TableId>,
+    /// The [`unused_storage`], once it is saved.
+    unused: Vec<TableId>,
     /// Those that it has changed since it last read rows. See [`Session::close_views`].
     pub views_to_close: Vec<Oid>,
     lease: Lease,
@@ -310,27 +312,22 @@ pub async fn save_password(session: &mut Session, changed: &Role) -> Result<()> 
     Ok(())
 }
 
-pub async fn commit_draft(session: &mut Session, mut draft: Draft) -> Result<()> {
-    let result = match save_draft(session, &mut draft).await {
-        Ok(unused) => session.txn.commit().await.map(|()| unused),
-        Err(error) => {
-            session.txn.rollback().await;
-            Err(error)
-        }
-    };
+/// Follows [`save_draft`].
+pub async fn commit_draft(session: &mut Session, draft: Draft) -> Result<()> {
+    let result = session.txn.commit().await;
     let may_be_saved = result.as_ref().err().is_none_or(|error| error.state == SqlState::OUTCOME_UNKNOWN);
     if may_be_saved && session.temporary.is_some_and(|schema| draft.current.entry(schema).is_some()) {
         session.temporary_since.get_or_insert(draft.current.version);
     }
     match &result {
-        Ok(unused) => {
+        Ok(()) => {
             session.node.announce(&draft.base, &draft.current).await;
-            retention::after_commit(&session.node, &draft, unused);
+            retention::after_commit(&session.node, &draft);
         }
         Err(_) if may_be_saved => session.node.announce(&draft.base, &draft.current).await,
         Err(_) => draft.abandon(&session.node),
     }
-    result.map(drop)
+    result
 }
 
 /// What can be destroyed once `draft` has committed.
@@ -361,8 +358,8 @@ async fn unused_storage(
     }
 }
 
-/// Returns the [`unused_storage`].
-async fn save_draft(session: &mut Session, draft: &mut Draft) -> Result<Vec<TableId>> {
+/// Adds it to the transaction's writes.
+pub async fn save_draft(session: &mut Session, draft: &mut Draft) -> Result<()> {
     session.close_views(&draft.views_to_close).await?;
     let wait = session.patience();
     let (base, current) = (&draft.base, &draft.current);
@@ -381,7 +378,7 @@ async fn save_draft(session: &mut Session, draft: &mut Draft) -> Result<Vec<Tabl
     if draft.current.version == draft.base.version && draft.base.changes(&draft.current).next().is_some() {
         Arc::make_mut(&mut draft.current).version += 1;
     }
-    let unused = unused_storage(session, draft).await;
+    draft.unused = unused_storage(session, draft).await;
     publication::publish_new_tables(draft)?;
     feed::mark_new_shapes(session, draft)?;
     retention::before_commit(&session.node, draft, session.transaction.first_feed_storage).await?;
@@ -391,8 +388,7 @@ async fn save_draft(session: &mut Session, draft: &mut Draft) -> Result<Vec<Tabl
     }
     store::save(&mut session.txn, &draft.base, &draft.current).await?;
     session.node.end_all_trust(&mut session.txn, &draft.base, &draft.current).await?;
-    store::declare_to_v5(&*session.node.control, &session.node.net, &draft.base, &draft.current).await?;
-    Ok(unused)
+    store::declare_to_v5(&*session.node.control, &session.node.net, &draft.base, &draft.current).await
 }
 
 fn alter_tag(kind: RelationKind) -> &'static str {
@@ -522,6 +518,7 @@ impl<'a> Editor<'a> {
             base: base.clone(),
             current,
             created,
+            unused: Vec::new(),
             views_to_close: Vec::new(),
             lease,
             guard: None,

@@ -167,7 +167,7 @@ async fn check_kept_from_start(node: &Node, id: TableId) -> Result<()> {
 }
 
 /// Frees what no feed needs any more, and destroys `unused` storage as soon as its readers allow.
-pub(super) fn after_commit(node: &Arc<Node>, Draft { base, current, .. }: &Draft, unused: &[TableId]) {
+pub(super) fn after_commit(node: &Arc<Node>, Draft { base, current, unused, .. }: &Draft) {
     let kept = |entry: Option<&Entry>| Some(entry?.table()?.feed.as_ref()?.retention);
     let shortened =
         base.edits(current).filter(|edit| kept(edit.new) < kept(edit.old)).flat_map(|edit| edit.new);

@@ -65,7 +65,7 @@ pub async fn express(host: &mut impl Host, bound: &mut Bound<'_>) -> Result<Outp
         Some(Command::Transaction(TransactionControl::Begin { modes, tag })) => {
             return executor.session.begin_block(*modes, tag);
         }
-        Some(_) => return executor.session.commit().await.map(|()| Output::done("COMMIT")),
+        Some(_) => return executor.session.commit(&mut watch).await.map(|()| Output::done("COMMIT")),
     }
     let retries = Retries::begin(executor.session, Unit::Statement);
     let failure = match executor.attempt_express(bound, &mut watch).await {

@@ -31,7 +31,7 @@ pub async fn execute(host: &mut impl Host, bound: &mut Bound<'_>, last: bool) ->
             if matches!(control, TransactionControl::Commit { .. }) {
                 executor.prepare_commit(&mut watch).await?;
             }
-            executor.session.control(control).await
+            executor.session.control(control, &mut watch).await
         }
         Some(command) => Box::pin(executor.attempt_command(command, Unit::Statement, &mut watch)).await,
     }
@@ -90,7 +90,7 @@ impl Executor<'_> {
             Box::pin(self.prepare_commit(watch)).await?;
         }
         let has_effects = self.note_commit(plan);
-        self.session.commit().await?;
+        self.session.commit(watch).await?;
         if has_effects {
             watch.deadline.commit();
         }
@@ -196,11 +196,6 @@ impl Executor<'_> {
         let work = async {
             self.check_deferred(true).await?;
             self.settle_portals(true).await?;
-            if self.session.transaction.draft.is_some() {
-                // A change to the catalog commits after a superuser's that has passed it.
-                let wait = self.session.patience();
-                self.session.node.store.lock_version(&mut self.session.txn, wait).await?;
-            }
             self.session.txn.lease_loads().await
         };
         let prepared = watch.over(Box::pin(work)).await;

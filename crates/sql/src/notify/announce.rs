@@ -34,40 +34,37 @@ impl Open for Announcement {
 
 /// Dropping it leaves those nodes in doubt.
 #[derive(Default)]
-pub struct Announced(Vec<(Sender, Receiver)>);
+pub struct Announced(Vec<Option<(Sender, Receiver)>>);
 
 impl Announced {
     /// Afterwards each node on the list has them, or has been struck off, which it will notice.
-    pub async fn to_listeners(session: &mut Session, notifications: Vec<Notification>) -> Result<Announced> {
-        if notifications.is_empty() {
-            return Ok(Announced::default());
-        }
+    pub async fn tell_listeners(
+        &mut self,
+        session: &mut Session,
+        notifications: Vec<Notification>,
+    ) -> Result<()> {
         let (node, database) = (&session.node, session.database);
         let listed = Listeners(database).hold(&node.gateway, &mut session.txn).await?;
         let mut announcement = Announcement { database, joined: Timestamp(0), notifications };
-        let telling = listed.into_iter().map(|(peer, joined)| {
+        for (&peer, &joined) in &listed {
             announcement.joined = joined;
-            let (sender, mut receiver) = node.net.open(peer, Lane::Commit, &announcement);
-            async move {
-                let has_heard = tokio::select! {
-                    biased;
-                    answer = timeout(PATIENCE, receiver.recv()) => matches!(answer, Ok(Ok(Some(_)))),
-                    () = is_gone(node, peer) => false,
-                };
-                match has_heard {
-                    true => Ok(Some((sender, receiver))),
-                    false => Listeners(database).strike_off(&node.gateway, peer, joined).await.map(|()| None),
-                }
-            }
-        });
-        let (mut announced, mut outcome) = (Announced::default(), Ok(()));
-        for told in join_all(telling).await {
-            outcome = told.map(|stream| announced.0.extend(stream)).and(outcome);
+            self.0.push(Some(node.net.open(peer, Lane::Commit, &announcement)));
         }
-        let Err(cause) = outcome else { return Ok(announced) };
-        announced.0.into_iter().for_each(|(sender, _)| sender.finish());
-        // Whatever became of that change to the list, this transaction has not committed.
-        Err(match cause.state {
+        let telling = listed.into_iter().zip(&mut self.0).map(|((peer, joined), stream)| async move {
+            let Some((_, receiver)) = stream else { return Ok(()) };
+            let has_heard = tokio::select! {
+                biased;
+                answer = timeout(PATIENCE, receiver.recv()) => matches!(answer, Ok(Ok(Some(_)))),
+                () = is_gone(node, peer) => false,
+            };
+            if has_heard {
+                return Ok(());
+            }
+            *stream = None;
+            Listeners(database).strike_off(&node.gateway, peer, joined).await
+        });
+        // Whatever became of a change to the list, this transaction has not committed.
+        join_all(telling).await.into_iter().collect::<Result<()>>().map_err(|cause| match cause.state {
             SqlState::OUTCOME_UNKNOWN => lg_types::Error { state: SqlState::SERIALIZATION_FAILURE, ..cause },
             _ => cause,
         })
@@ -78,7 +75,7 @@ impl Announced {
         if self.0.is_empty() || commit.as_ref().is_err_and(|error| error.state == SqlState::OUTCOME_UNKNOWN) {
             return;
         }
-        let telling = self.0.into_iter().map(|(mut sender, mut receiver)| async move {
+        let telling = self.0.into_iter().flatten().map(|(mut sender, mut receiver)| async move {
             if commit.is_err() {
                 sender.finish();
             } else if sender.send(Bytes::new()).await.is_ok() {

@@ -199,7 +199,8 @@ pub fn serve(node: &Arc<Node>) {
 
 /// Whether the sender's transaction has committed. `None` if this node cannot know.
 async fn outcome(node: &Node, from: NodeId, sender: &mut Sender, mut receiver: Receiver) -> Option<bool> {
-    sender.send(Bytes::new()).await.ok()?;
+    // A sender that was cancelled has stopped hearing, but has finished its stream.
+    let _ = sender.send(Bytes::new()).await;
     tokio::select! {
         biased;
         told = receiver.recv() => told.ok().map(|message| message.is_some()),

@@ -13,7 +13,7 @@ use lg_catalog::MAX_NAME_BYTES;
 use lg_types::{NodeId, Result, error};
 use serde::{Deserialize, Serialize};
 
-use self::announce::Announced;
+pub use self::announce::Announced;
 pub use self::audience::{Audiences, Listener, serve};
 use crate::server::Node;
 use crate::session::Session;
@@ -63,13 +63,6 @@ impl Pending {
     fn queued(&mut self) -> &mut Queued {
         Arc::make_mut(self.0.get_or_insert_default())
     }
-}
-
-/// What a commit has readied of its [`Pending`].
-#[derive(Default)]
-pub struct Readied {
-    queued: Option<Arc<Queued>>,
-    announced: Announced,
 }
 
 /// Returns once `peer` counts as down. That may be a brief mistake, so never at once.
@@ -131,28 +124,35 @@ impl Session {
         }
     }
 
-    /// The last step before a commit.
-    pub async fn ready_notifications(&mut self) -> Result<Readied> {
-        let Some(queued) = self.transaction.pending.0.clone() else { return Ok(Readied::default()) };
+    /// The first step of a commit. It waits for those that have announced, which by then wait for nobody.
+    pub async fn join_listeners(&mut self) -> Result<()> {
+        let Some(queued) = &self.transaction.pending.0 else { return Ok(()) };
         self.node.store.initialize().await?;
         if self.listener.is_none() && queued.channels.values().any(|&listens| listens) {
             self.listener = Some(Box::new(Listener::join(&self.node, self.database, &self.activity).await?));
         }
+        Ok(())
+    }
+
+    /// The last step before a commit.
+    pub async fn announce(&mut self, announced: &mut Announced) -> Result<()> {
+        let Some(queued) = self.transaction.pending.0.as_ref().filter(|own| !own.notifications.is_empty())
+        else {
+            return Ok(());
+        };
         let mut notifications = Vec::from_iter(&queued.notifications);
         notifications.sort_unstable_by_key(|(_, place)| **place);
         let notifications =
             Vec::from_iter(notifications.into_iter().map(|(own, _)| Notification::clone(own)));
-        let announced = Announced::to_listeners(self, notifications).await?;
-        Ok(Readied { queued: Some(queued), announced })
+        self.txn.take_owed(self.patience()).await?;
+        announced.tell_listeners(self, notifications).await
     }
 
     /// The first step after it.
-    pub async fn settle_notifications(
-        &mut self,
-        Readied { queued, announced }: Readied,
-        commit: &Result<()>,
-    ) {
-        if let (Some(queued), Some(listener), Ok(())) = (queued, &mut self.listener, commit) {
+    pub async fn settle_notifications(&mut self, announced: Announced, commit: &Result<()>) {
+        if let (Some(queued), Some(listener), Ok(())) =
+            (&self.transaction.pending.0, &mut self.listener, commit)
+        {
             listener.change(queued.leaves_all, &queued.channels);
         }
         self.listener.take_if(|own| own.count_channels() == 0);

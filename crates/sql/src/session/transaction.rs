@@ -14,9 +14,11 @@ use super::overtaken::FirstReads;
 use super::{Meanings, Session};
 use crate::call;
 use crate::ddl::{self, Draft, Fill};
+use crate::notify::Announced;
 use crate::run::Output;
 use crate::settings::{Isolation, Settings};
 use crate::syntax::{Command, Modes, TransactionControl};
+use crate::watch::Watch;
 
 /// How long a transaction may keep leases while its client is silent, unless the client says otherwise.
 const IDLE_WITH_LEASES: Duration = Duration::from_secs(60);
@@ -318,7 +320,7 @@ impl Session {
         self.set_modes(modes).map(|()| Output::done(tag))
     }
 
-    pub async fn control(&mut self, control: &TransactionControl) -> Result<Output> {
+    pub async fn control(&mut self, control: &TransactionControl, watch: &mut Watch<'_>) -> Result<Output> {
         let (command, chain) = match control {
             TransactionControl::Begin { modes, tag } => return self.begin_block(*modes, tag),
             TransactionControl::Savepoint(name) => {
@@ -350,7 +352,7 @@ impl Session {
         let modes =
             Modes { isolation: Some(self.transaction.level), read_only: Some(self.transaction.read_only) };
         if command == "COMMIT" {
-            self.commit().await?
+            self.commit(watch).await?
         } else {
             Box::pin(self.rollback()).await
         }
@@ -430,16 +432,16 @@ impl Session {
     }
 
     /// Ends the transaction, whatever the result.
-    pub async fn commit(&mut self) -> Result<()> {
+    pub async fn commit(&mut self, watch: &mut Watch<'_>) -> Result<()> {
         self.venue.heavy_if_rows(self.transaction.rows_written).await;
         if self.temporary.is_some()
-            && let Err(error) = seldom(|| ddl::end_temporary_tables(self)).await
+            && let Err(error) = seldom(|| watch.over(ddl::end_temporary_tables(self))).await
         {
             seldom(|| self.rollback()).await;
             return Err(error);
         }
         let result = match self.transaction.block {
-            _ if self.has_extras() => seldom(|| self.commit_with_extras()).await,
+            _ if self.has_extras() => seldom(|| self.commit_with_extras(watch)).await,
             Block::None => self.txn.commit_statement().await,
             _ => self.txn.commit().await,
         };
@@ -450,7 +452,9 @@ impl Session {
         result
     }
 
-    async fn prepare_extras(&mut self) -> Result<crate::notify::Readied> {
+    /// Has every wait of such a commit, and can be dropped at any. Its arguments take what must be settled even then.
+    async fn prepare_extras(&mut self, draft: &mut Option<Draft>, announced: &mut Announced) -> Result<()> {
+        self.join_listeners().await?;
         // One that only read comes before a later change.
         if self.has_written_rows() || self.transaction.draft.is_some() {
             self.hold_earlier_views().await?;
@@ -462,20 +466,26 @@ impl Session {
             ddl::save_password(self, &changed).await?;
         }
         self.transaction.id.map_or(Ok(()), |id| call::record_commit(self, id))?;
-        self.ready_notifications().await
+        *draft = self.transaction.draft.take();
+        if let Some(draft) = draft {
+            ddl::save_draft(self, draft).await?;
+        }
+        // Later notifications and new listeners wait from here on, so this must wait for no other transaction.
+        self.announce(announced).await
     }
 
-    async fn commit_with_extras(&mut self) -> Result<()> {
-        let (readied, result) = match (self.prepare_extras().await, self.transaction.draft.take()) {
-            (Ok(readied), None) => (readied, self.txn.commit().await),
-            (Ok(readied), Some(draft)) => (readied, ddl::commit_draft(self, draft).await),
+    async fn commit_with_extras(&mut self, watch: &mut Watch<'_>) -> Result<()> {
+        let (mut draft, mut announced) = Default::default();
+        let result = match (watch.over(self.prepare_extras(&mut draft, &mut announced)).await, draft) {
+            (Ok(()), None) => self.txn.commit().await,
+            (Ok(()), Some(draft)) => ddl::commit_draft(self, draft).await,
             (Err(error), draft) => {
-                self.transaction.draft = draft;
+                self.transaction.draft = draft.or(self.transaction.draft.take());
                 self.discard_work().await;
-                (Default::default(), Err(error))
+                Err(error)
             }
         };
-        self.settle_notifications(readied, &result).await;
+        self.settle_notifications(announced, &result).await;
         result
     }
 
