@@ -30,17 +30,37 @@ pub struct Shape {
     pub storage: TableId,
     pub schema: String,
     pub name: String,
-    /// Only their names, types and missing values. A row id is not hidden while it is the key.
+    /// Each [`Column::in_shape`]. A row id is not hidden while it is the key.
     pub columns: Vec<Column>,
     pub key: Vec<usize>,
+}
+
+impl Column {
+    /// With only what a reader can notice. Shapes that 0.6.0 saved lack the precision, and whether it is generated.
+    pub fn in_shape(&self) -> Column {
+        // Every field is named, so that whoever adds one must say whether readers need it.
+        Column {
+            name: self.name.clone(),
+            ty: self.ty.clone(),
+            time_precision: self.time_precision,
+            generated: self.generated.as_ref().map(|_| Default::default()),
+            missing: self.missing.clone(),
+            hidden: self.hidden,
+            not_null: false,
+            not_null_name: None,
+            collation: None,
+            default: None,
+            identity: None,
+            domain: None,
+        }
+    }
 }
 
 impl Table {
     pub fn shape(&self, catalog: &Catalog) -> Shape {
         let shown = |(position, column): (usize, &Column)| Column {
-            missing: column.missing.clone(),
             hidden: column.hidden && !self.key.contains(&position),
-            ..Column::new(column.name.clone(), column.ty.clone())
+            ..column.in_shape()
         };
         Shape {
             since: self.feed.as_ref().map_or(0, |feed| feed.since),

@@ -72,6 +72,11 @@ impl Table {
         }
     }
 
+    /// Whether it joins a publication by a commit that is still to come.
+    pub fn is_joining(&self) -> bool {
+        self.publications.values().any(|own| *own == Joined::default())
+    }
+
     /// Whether it has a key that subscribers get. They compute generated columns for themselves.
     pub fn has_replica_identity(&self) -> bool {
         self.primary_key.is_some() && self.key.iter().all(|&at| self.columns[at].generated.is_none())
@@ -110,6 +115,15 @@ impl Catalog {
         (schema.session.is_none() && table.materialized.is_none()).then_some(schema.database)
     }
 
+    /// Adds a new table to the publications that have all.
+    pub fn publish_new(&self, table: &mut Table) {
+        let all = self.may_publish(table).into_iter().flat_map(|database| self.publications_in(database));
+        table
+            .publications
+            .extend(all.filter(|own| own.has_all_tables).map(|own| (own.oid, Joined::default())));
+        table.imply_feed();
+    }
+
     /// With those that will join it when their transaction commits.
     pub fn published_tables<'a>(&'a self, by: &'a Publication) -> impl Iterator<Item = &'a Arc<Table>> {
         self.all(Space::Relations).filter_map(Entry::table).filter(|table| {
@@ -118,10 +132,13 @@ impl Catalog {
         })
     }
 
-    /// What any of the table's publications that `count` sends.
-    pub fn published_operations(&self, table: &Table, count: impl Fn(&Oid) -> bool) -> BTreeSet<Operation> {
-        let own = table.publications.keys().filter(|oid| count(oid));
-        let publications = own.filter_map(|&oid| self.entry(oid)?.publication());
-        publications.flat_map(|own| &own.operations).copied().collect()
+    pub fn publications_of<'a>(
+        &'a self,
+        table: &'a Table,
+    ) -> impl Iterator<Item = (&'a Arc<Publication>, Joined)> {
+        table
+            .publications
+            .iter()
+            .filter_map(|(&oid, &joined)| Some((self.entry(oid)?.publication()?, joined)))
     }
 }

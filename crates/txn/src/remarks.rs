@@ -1,6 +1,6 @@
 //! Finds the writes of a transaction that get a [`Remark`].
 
-use lg_types::{HashMap, Key, Result, TableId};
+use lg_types::{HashMap, HashSet, Key, Result, TableId};
 use lg_value::{Remark, Row, Value};
 
 use crate::Session;
@@ -19,6 +19,10 @@ pub struct UniqueIndex {
 pub(crate) struct Remarks {
     /// The buffered row that a key's last deletion has replaced.
     pub transient: HashMap<(TableId, Key), Row>,
+    /// Keys that may have been deleted before they were inserted.
+    pub refilled: HashSet<(TableId, Key)>,
+    /// The tables from which a load has deleted. A savepoint leaves these, since their other keys had no rows anyway.
+    emptied: HashSet<TableId>,
     /// A savepoint leaves these, since a needless [`Remark::TakesValue`] does no harm.
     freed: HashMap<UniqueIndex, Freed>,
 }
@@ -44,6 +48,23 @@ impl Session {
         Ok(())
     }
 
+    /// Call before inserting a row, if readers must not take that for an update.
+    pub fn note_refill(&mut self, table: TableId, key: &Key) -> Result<()> {
+        let txn = &mut self.txn;
+        let is_deleted = txn.tables.get(&table).is_some_and(|own| own.writes.get(key) == Some(&None));
+        if (is_deleted || txn.remarks.as_ref().is_some_and(|own| own.emptied.contains(&table)))
+            && txn.remarks.get_or_insert_default().refilled.insert((table, key.clone()))
+        {
+            txn.undo.iter_mut().for_each(|undo| undo.push(Undo::Refill(table, key.clone())));
+            txn.grow(key.len())?;
+        }
+        Ok(())
+    }
+
+    pub fn note_deletions_by_load(&mut self, table: TableId) {
+        self.txn.remarks.get_or_insert_default().emptied.insert(table);
+    }
+
     /// The row with the key `row` gives up this entry.
     pub fn note_freed_value(&mut self, index: UniqueIndex, entry: &Key, row: &Key) -> Result<()> {
         let had = self.freed(index).entries.entry(entry.clone()).or_insert_with(|| Some(row.clone()));
@@ -56,9 +77,11 @@ impl Session {
     }
 
     /// If so, no later row of the table may be loaded, since a load has no remarks.
-    pub fn has_freed_values_by_load(&self, table: TableId) -> bool {
-        let mut freed = self.txn.remarks.iter().flat_map(|own| &own.freed);
-        freed.any(|(index, freed)| index.table == table && freed.by_load)
+    pub fn has_freed_by_load(&self, table: TableId) -> bool {
+        self.txn.remarks.as_ref().is_some_and(|own| {
+            own.emptied.contains(&table)
+                || own.freed.iter().any(|(index, freed)| index.table == table && freed.by_load)
+        })
     }
 
     fn freed(&mut self, index: UniqueIndex) -> &mut Freed {
@@ -70,6 +93,14 @@ impl Transaction {
     /// Afterwards its writes are only fit to be sent.
     pub(crate) fn add_remarks(&mut self) -> Result<()> {
         let Some(remarks) = self.remarks.take() else { return Ok(()) };
+        for (table, key) in remarks.refilled {
+            if let Some(own) = self.tables.get_mut(&table)
+                && let Some(Some(row)) = own.writes.get(&key)
+            {
+                let row = Remark::Refills.on(row);
+                own.writes.insert(key, Some(row));
+            }
+        }
         for (index, freed) in &remarks.freed {
             let Some(entries) = self.tables.get(&index.id).map(|own| own.writes.clone()) else { continue };
             for (entry, stored) in entries.iter().filter_map(|(key, row)| Some((key, row.as_ref()?))) {

@@ -90,6 +90,7 @@ pub(crate) struct Transaction {
 
 pub(crate) enum Undo {
     Transient(TableId, Key, Option<Row>),
+    Refill(TableId, Key),
     Write(TableId, Key, Option<Option<Row>>),
     Layout(TableId, Option<Box<Layout>>),
     Intent(TableId, Key, Intent),
@@ -286,6 +287,9 @@ impl Session {
                     let transient = &mut remarks.get_or_insert_default().transient;
                     transient.remove(&(table, key.clone()));
                     transient.extend(before.map(|row| ((table, key), row)));
+                }
+                Undo::Refill(table, key) => {
+                    _ = remarks.get_or_insert_default().refilled.remove(&(table, key))
                 }
                 Undo::Layout(table, layout) => {
                     tables.or_insert_with(table, Footprint::default).layout = layout

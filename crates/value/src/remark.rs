@@ -12,16 +12,20 @@ pub enum Remark {
     Transient = 0xff,
     /// The row has a unique value that another row had during its transaction.
     TakesValue = 0xfe,
+    /// The row was inserted after its transaction had deleted another with its key.
+    Refills = 0xfd,
 }
 
 impl Remark {
+    pub const REFILLS_SINCE: lg_types::release::Version = 7;
+
     pub fn on(self, row: &Row) -> Row {
         Row([&[self as u8], &row.0[..]].concat().into())
     }
 
     pub fn of(written: &Option<Row>) -> Option<Remark> {
         let first = *written.as_ref()?.0.first()?;
-        [Remark::Transient, Remark::TakesValue].into_iter().find(|&own| own as u8 == first)
+        [Remark::Transient, Remark::TakesValue, Remark::Refills].into_iter().find(|&own| own as u8 == first)
     }
 
     /// The row that a write has, even if it deletes that.
@@ -35,7 +39,7 @@ impl Remark {
         match Remark::of(&written) {
             None => written,
             Some(Remark::Transient) => None,
-            Some(Remark::TakesValue) => Remark::row(written),
+            Some(Remark::TakesValue | Remark::Refills) => Remark::row(written),
         }
     }
 }

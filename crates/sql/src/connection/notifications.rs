@@ -7,7 +7,12 @@ use super::{Client, Connection};
 impl Connection {
     pub(super) fn write_notifications(&mut self) {
         if let Some(listener) = self.session.listener.as_ref().filter(|_| !self.session.transaction.started) {
-            listener.take().for_each(|own| self.writer.notification(own.pid, &own.channel, &own.payload));
+            // A full buffer doubles.
+            while (!self.writer.is_full() || lg_memory::has_room(self.writer.unsent().len()))
+                && let Some(own) = listener.take().as_deref().map(|held| &held.notification)
+            {
+                self.writer.notification(own.pid, &own.channel, &own.payload);
+            }
         }
     }
 

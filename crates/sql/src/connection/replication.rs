@@ -137,7 +137,7 @@ impl Connection {
 
     /// Sends the pieces, no faster than the client reads, and hears what it has saved meanwhile.
     async fn relay(&mut self, mut pieces: mpsc::Receiver<Piece>, progress: &Mutex<Progress>) -> Result<()> {
-        let (mut ticks, mut heard) = (interval(ASK_EVERY), Instant::now());
+        let (mut ticks, mut heard, mut is_inside) = (interval(ASK_EVERY), Instant::now(), false);
         ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             let event = poll_fn(|context| {
@@ -162,7 +162,8 @@ impl Connection {
             });
             let (event, mut progress) = (event.await?, progress.lock());
             let wants_reply = match event {
-                Event::Piece(Piece { bytes, reached, shapes }) => {
+                Event::Piece(Piece { bytes, reached, ends_inside, shapes }) => {
+                    is_inside = ends_inside;
                     self.writer.buffer().extend(bytes);
                     progress.note_sent(reached, shapes);
                     false
@@ -195,7 +196,10 @@ impl Connection {
                     ));
                 }
             };
-            keepalive(self.writer.buffer(), progress.sent, micros_since_1970(), wants_reply);
+            // Drivers confirm a keepalive themselves if the last message lies before what their application has saved.
+            // A change may, since it lies a second before its commit.
+            let position = if is_inside { progress.slot.confirmed } else { progress.sent };
+            keepalive(self.writer.buffer(), position, micros_since_1970(), wants_reply);
         }
     }
 }

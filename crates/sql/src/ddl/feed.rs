@@ -6,11 +6,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lg_catalog::{Entry, Feed, Table};
+use lg_catalog::{Entry, Feed, Shape, Table};
 use lg_types::{Key, Result, error};
 use lg_value::{Type, Value};
 
 use super::Draft;
+use crate::feed::Note;
 use crate::session::Session;
 
 const LONGEST_RETENTION: Duration = Duration::from_secs(30 * 24 * 3600);
@@ -48,17 +49,37 @@ pub(super) fn mark_new_shapes(session: &mut Session, draft: &mut Draft) -> Resul
             }
             continue;
         };
+        let (steps, shape) = (draft.steps_of(new.oid, &session.txn), new.shape(&current));
+        let is_published = !new.publications.is_empty();
+        let note = if is_published { steps.note(old.map(|own| &**own), new) } else { Note::default() };
+        let (now, oldest_kept) = (session.node.host.clock.now(), session.node.host.ago(retention));
         let mut feed = Feed { retention, is_implied, since: new.version, past: Vec::new() };
-        if let Some((old, earlier)) = old.and_then(|old| Some((old.shape(&base), old.feed.as_ref()?))) {
-            let (now, oldest_kept) = (session.node.host.clock.now(), session.node.host.ago(retention));
-            feed.past.extend(earlier.past.iter().skip_while(|(_, ended)| *ended < oldest_kept).cloned());
-            if old == (lg_catalog::Shape { since: old.since, ..new.shape(&current) }) {
-                feed.since = old.since;
-            } else {
-                session.txn.write(old.storage, Key::default(), None)?;
-                feed.past.push((old, now));
+        let before = match old.map(|old| (old.shape(&base), old)) {
+            // A table that left its publications to be copied, and has joined again, begins afresh.
+            Some((before, old))
+                if let Some(earlier) = &old.feed
+                    && (!earlier.is_implied || old.id == new.id || steps.lead_to(new.id)) =>
+            {
+                feed.past.extend(earlier.past.iter().skip_while(|(_, ended)| *ended < oldest_kept).cloned());
+                Some(before)
+            }
+            Some((before, old)) if is_published && steps.lead_to(new.id) => {
+                Some(Shape { since: old.version, ..before })
+            }
+            // Its readers need a shape in which to meet the note.
+            _ => (note != Note::default())
+                .then(|| Shape { since: new.version.wrapping_sub(1), ..shape.clone() }),
+        };
+        match before {
+            Some(before) if note == Note::default() && before == (Shape { since: before.since, ..shape }) => {
+                feed.since = before.since
+            }
+            Some(before) => {
+                session.txn.write(before.storage, Key::default(), note.marker()?)?;
+                feed.past.push((before, now));
                 feed.past.drain(..feed.past.len().saturating_sub(MAX_SHAPES));
             }
+            None => {}
         }
         Arc::make_mut(&mut draft.current).put(Table { feed: Some(feed), ..Table::clone(new) });
     }

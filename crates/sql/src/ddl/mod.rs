@@ -37,6 +37,7 @@ mod role;
 mod routine;
 mod schema;
 mod sequence;
+mod steps;
 mod storage;
 mod sweeper;
 mod table;
@@ -84,6 +85,7 @@ pub struct Draft {
     unused: Vec<TableId>,
     /// Those that it has changed since it last read rows. See [`Session::close_views`].
     pub views_to_close: Vec<Oid>,
+    pub steps: Vec<steps::Step>,
     lease: Lease,
     /// For the storage that it makes without a lease.
     guard: Option<Box<ahead::Guard>>,
@@ -366,7 +368,7 @@ pub async fn save_draft(session: &mut Session, draft: &mut Draft) -> Result<()> 
     if !draft.holds_catalog() && !base.changes(current).all(|change| is_temporary(change, base, current)) {
         session.node.store.lock_definitions(&mut session.txn, wait).await?;
     }
-    crate::replication::await_slots(session, base, current, wait).await?;
+    crate::replication::await_slots(&session.node, base, current, wait).await?;
     draft.rebase(&session.node.store.lock_version(&mut session.txn, wait).await?)?;
     let is_new_temporary = |own: Change| own.old.is_none() && is_temporary(own, &draft.base, &draft.current);
     if *session.role != *crate::ADMIN && draft.base.edits(&draft.current).any(is_new_temporary) {
@@ -380,6 +382,7 @@ pub async fn save_draft(session: &mut Session, draft: &mut Draft) -> Result<()> 
     }
     draft.unused = unused_storage(session, draft).await;
     publication::publish_new_tables(draft)?;
+    crate::replication::check_can_be_sent(session, draft).await?;
     feed::mark_new_shapes(session, draft)?;
     retention::before_commit(&session.node, draft, session.transaction.first_feed_storage).await?;
     publication::note_joins(&session.node, draft);
@@ -520,6 +523,7 @@ impl<'a> Editor<'a> {
             created,
             unused: Vec::new(),
             views_to_close: Vec::new(),
+            steps: Vec::new(),
             lease,
             guard: None,
             follows_others,

@@ -70,13 +70,7 @@ impl Editor<'_> {
         match change {
             PublicationChange::SetOptions(options) => {
                 set_options(&mut publication, options)?;
-                self.catalog.put(publication);
-                // No write may come between the slots' last old change and the commit.
-                for name in &members {
-                    let table = self.lease_table(name).await?;
-                    self.put_table(&table);
-                }
-                Ok(())
+                self.replace_publication(publication).await
             }
             _ if publication.has_all_tables => {
                 Err(error!(NOT_IN_PREREQUISITE_STATE, "publication \"{name}\" is defined as FOR ALL TABLES"))
@@ -110,9 +104,18 @@ impl Editor<'_> {
         }
     }
 
-    pub(super) fn rename_publication(&mut self, old: &Publication, to: &str) -> Result<()> {
+    pub(super) async fn rename_publication(&mut self, old: &Publication, to: &str) -> Result<()> {
         self.check_publication_name(old.database, to)?;
-        self.catalog.put(Publication { name: to.into(), ..old.clone() });
+        self.replace_publication(Publication { name: to.into(), ..old.clone() }).await
+    }
+
+    async fn replace_publication(&mut self, publication: Publication) -> Result<()> {
+        // No write may come between the slots' last old change and the commit.
+        for name in &self.members(&publication) {
+            let table = self.lease_table(name).await?;
+            self.put_table(&table);
+        }
+        self.catalog.put(publication);
         Ok(())
     }
 
@@ -172,19 +175,15 @@ impl Editor<'_> {
     }
 }
 
-/// Adds the draft's new tables to the publications that have all.
+/// Adds the draft's new tables to the publications that have all, also if they were restored, or made before those.
 pub(super) fn publish_new_tables(draft: &mut Draft) -> Result<()> {
     let (base, current) = (draft.base.clone(), draft.current.clone());
     let new =
         Vec::from_iter(base.edits(&current).filter(|edit| edit.old.is_none()).filter_map(|edit| edit.new));
     for table in new.iter().filter_map(|entry| entry.table()) {
-        let all =
-            current.may_publish(table).into_iter().flat_map(|database| current.publications_in(database));
-        let mut all = all.filter(|own| own.has_all_tables).peekable();
-        if all.peek().is_some() {
-            let mut table = Table::clone(table);
-            table.publications.extend(all.map(|own| (own.oid, Joined::default())));
-            table.imply_feed();
+        let mut table = Table::clone(table);
+        current.publish_new(&mut table);
+        if table.is_joining() {
             Arc::make_mut(&mut draft.current).put(table);
         }
     }
@@ -206,13 +205,10 @@ pub(super) fn publish_new_tables(draft: &mut Draft) -> Result<()> {
 pub(super) fn note_joins(node: &Node, draft: &mut Draft) {
     let (base, current) = (draft.base.clone(), draft.current.clone());
     for table in base.edits(&current).filter_map(|edit| edit.new.and_then(Entry::table)) {
-        let joins = table.publications.values().any(|own| *own == Joined::default());
-        let Some(feed) = table.feed.as_ref().filter(|_| joins) else { continue };
+        let Some(feed) = table.feed.as_ref().filter(|_| table.is_joining()) else { continue };
         // A reader will meet this commit's marker, and must have the shape before that.
-        let (since, at) = match feed.past.last().filter(|_| feed.since == table.version) {
-            Some((shape, ended)) => (shape.since, *ended),
-            None => (feed.since, node.host.clock.now()),
-        };
+        let before = feed.past.last().filter(|_| feed.since == table.version);
+        let (since, at) = (before.map_or(feed.since, |(shape, _)| shape.since), node.host.clock.now());
         let mut table = Table::clone(table);
         for joined in table.publications.values_mut().filter(|own| **own == Joined::default()) {
             *joined = Joined { version: current.version, at, since };

@@ -11,6 +11,7 @@ use super::Editor;
 use super::ahead::Guard;
 use super::fill::Fill;
 use super::reach::Reach;
+use super::steps::Mover;
 use crate::program::Writing;
 use crate::run::{Arguments, Edit, Values, index};
 use crate::session::needs_lease;
@@ -185,18 +186,18 @@ impl Editor<'_> {
         if self.session.requires_lease(table) {
             return Err(needs_lease(table).with_detail("To empty it, first RESET (require_lease)."));
         }
-        self.replace_storage_to_fill(old, table).await?;
+        self.replace_storage_to_fill(old, table, Mover::Truncation).await?;
         self.finish_fills().await
     }
 
-    async fn replace_storage_to_fill(&mut self, old: &Table, table: &mut Table) -> Result<()> {
+    async fn replace_storage_to_fill(&mut self, old: &Table, table: &mut Table, by: Mover) -> Result<()> {
         self.session.transaction.deferred.check_none_for(old)?;
         // Explicit leases end with their storage, whatever the statement was expected to reach.
         self.lease_whole(old.id).await?;
         for position in 0..old.indexes.len() {
             self.retire_index(old, position).await?;
         }
-        self.new_storage_for(table).await
+        self.new_storage_for(table).await.map(|()| self.note_move(old, table, by))
     }
 
     pub(super) async fn new_storage_for(&mut self, table: &mut Table) -> Result<()> {
@@ -257,7 +258,8 @@ impl Editor<'_> {
     ) -> Result<()> {
         // The expression may call for a sequence that this statement made.
         self.publish();
-        self.replace_storage_to_fill(old, table).await?;
+        let mover = if self.session.transaction.may_fill() { Mover::Fill } else { Mover::Writes };
+        self.replace_storage_to_fill(old, table, mover).await?;
         let (mut rows, (mut writing, arguments)) = (self.rows(old).await?, self.writing(table, computed)?);
         // A value that is stored already is only converted.
         writing.generated.retain(|(position, _)| *position >= old.columns.len());

@@ -117,6 +117,7 @@ impl Editor<'_> {
         if table.primary_key.is_none() {
             row_id_column(&mut table);
         }
+        self.catalog.publish_new(&mut table);
         table.id = self.new_storage(table.layout()).await?;
         for constraint in others {
             self.put_table(&table);
@@ -159,6 +160,7 @@ impl Editor<'_> {
             }
             column.ty = self.catalog.refreshed(&column.ty);
         }
+        self.catalog.publish_new(&mut table);
         let oid = self.new_oid();
         self.put_table(&Table { oid, require_lease, ..table });
         Ok(Output::rows(if create.skips_data { "CREATE TABLE AS" } else { "SELECT" }, count, Vec::new()))

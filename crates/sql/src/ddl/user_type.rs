@@ -133,7 +133,7 @@ impl Editor<'_> {
             }
             (schema @ Entry::Schema(_), TypeChange::Rename(to)) => self.rename_schema(schema, to).await?,
             (Entry::Database(database), TypeChange::Rename(to)) => self.rename_database(database, to).await?,
-            (Entry::Publication(old), TypeChange::Rename(to)) => self.rename_publication(old, to)?,
+            (Entry::Publication(old), TypeChange::Rename(to)) => self.rename_publication(old, to).await?,
             (Entry::UserType(old), _) => self.change_user_type(old, change).await?,
             _ => return Err(Error::internal("this object cannot be changed in this way")),
         }

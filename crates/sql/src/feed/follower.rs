@@ -8,6 +8,7 @@ use lg_types::{Error, KeyRange, Result, Timestamp, error};
 use super::copied::Copied;
 use super::cursor::Place;
 use super::envelope::Envelope;
+use super::note::Note;
 use crate::server::Node;
 
 pub struct Follower {
@@ -70,16 +71,21 @@ impl Follower {
         self.reader.peek(until).await.map(drop)
     }
 
-    /// If that is a marker, enters the next shape, and returns the envelope of the last.
-    pub async fn pass_marker(&mut self, node: &Node) -> Result<Option<Envelope>> {
+    /// If that is a marker, enters the next shape. Returns itself as it was, just after the marker.
+    pub async fn pass_marker(&mut self, node: &Node) -> Result<Option<(Follower, Note)>> {
         let at = self.time();
         if self.copied.is_some()
             || self.reader.peek(at).await?.is_none_or(|next| !next.position.key.is_empty())
         {
             return Ok(None);
         }
-        self.reader.pop();
-        Box::pin(self.enter_next_shape(node, at)).await.map(Some)
+        let note = Note::of(self.reader.pop().and_then(|marker| marker.row))?;
+        Box::pin(self.enter_next_shape(node, at, note.is_filled_ahead)).await.map(|old| Some((old, note)))
+    }
+
+    /// Leaves out the rows with which its new storage began.
+    pub fn skip_copied(&mut self) {
+        self.copied = None;
     }
 
     /// Takes it, if it is no marker. Its row may have a [`lg_value::Remark`].
@@ -89,15 +95,15 @@ impl Follower {
         Ok(change.map(|change| RowChange { had_row: Some(false), ..change }))
     }
 
-    async fn enter_next_shape(&mut self, node: &Node, at: Timestamp) -> Result<Envelope> {
+    async fn enter_next_shape(&mut self, node: &Node, at: Timestamp, is_filled: bool) -> Result<Follower> {
         let (catalog, old) = (node.store.refresh().await?, &self.envelope.shape);
         let mut from_old =
             followed(&catalog, self.oid)?.shapes(&catalog).skip_while(|own| own.since != old.since);
         let new = from_old.nth(1).ok_or_else(shape_is_gone)?;
         let mut place = Place { since: new.since, storage: new.storage, ..self.place() };
-        if new.storage != old.storage {
+        if new.storage != old.storage || is_filled {
             (place.moved_at, place.position) = (at, Position::after(Timestamp::MIN));
         }
-        Ok(std::mem::replace(self, Follower::resume(node, &catalog, place)?).envelope)
+        Ok(std::mem::replace(self, Follower::resume(node, &catalog, place)?))
     }
 }

@@ -4,6 +4,7 @@ mod copied;
 mod cursor;
 mod envelope;
 mod follower;
+mod note;
 mod start;
 
 use std::sync::Arc;
@@ -18,6 +19,7 @@ pub use self::cursor::Place;
 use self::cursor::{Cursor, SnapshotPlace};
 use self::envelope::Lines;
 pub use self::follower::{Follower, followed, shape_is_gone};
+pub use self::note::Note;
 use crate::server::Node;
 
 /// A page ends with the first transaction that passes this size, or inside one at twice that.
@@ -121,8 +123,8 @@ impl Feed {
             && lines.text.len() < PAGE_BYTES * if next.time() == *last_sent { 2 } else { 1 }
         {
             *last_sent = next.time();
-            if let Some(old) = next.pass_marker(&self.node).await? {
-                lines.new_shape(&old, &next.envelope, *last_sent);
+            if let Some((old, _)) = next.pass_marker(&self.node).await? {
+                lines.new_shape(&old.envelope, &next.envelope, *last_sent);
             } else if let Some(change) = next.pop(&self.node).await? {
                 lines.change(&next.envelope, change, *last_sent, self.shows_transient)?;
             }

@@ -1,11 +1,12 @@
 //! The listeners' side: one node's sessions that listen in one database. Each gets every notification, or is ended.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use lg_catalog::Oid;
+use lg_memory::{Charge, Work};
 use lg_mux::{Receiver, Sender};
 use lg_types::{HashMap, NodeId, Result, SqlState, Timestamp};
 use parking_lot::Mutex;
@@ -22,9 +23,27 @@ use crate::store::Listeners;
 const CHECK_PERIOD: Duration = Duration::from_secs(1);
 const CHECK_PATIENCE: Duration = Duration::from_secs(30);
 
-/// By database.
+/// A listener that is less far behind is not ended to make room for others' notifications.
+const SMALL_BACKLOG: usize = 1 << 20;
+
 #[derive(Default)]
-pub struct Audiences(Mutex<BTreeMap<Oid, Arc<Audience>>>);
+pub struct Audiences {
+    by_database: Mutex<BTreeMap<Oid, Arc<Audience>>>,
+    /// All notifications that the node holds count as one client's.
+    work: Work,
+}
+
+pub struct Held {
+    pub notification: Notification,
+    _charge: Charge,
+}
+
+/// One transaction's notifications.
+enum Arrived {
+    Held(Vec<Arc<Held>>),
+    /// There is only room for their channels.
+    Refused(BTreeSet<String>),
+}
 
 struct Audience {
     database: Oid,
@@ -44,9 +63,15 @@ struct Members {
 
 struct Inbox {
     activity: Arc<Activity>,
-    /// With their bytes.
-    unsent: Mutex<(Vec<Arc<Notification>>, usize)>,
+    unsent: Mutex<Unsent>,
     arrival: Notify,
+}
+
+#[derive(Default)]
+struct Unsent {
+    all: VecDeque<Arc<Held>>,
+    bytes: usize,
+    has_missed: bool,
 }
 
 /// One session's place in an audience.
@@ -63,14 +88,47 @@ impl Members {
 }
 
 impl Inbox {
-    fn push(&self, notification: &Arc<Notification>) {
-        let (all, bytes) = &mut *self.unsent.lock();
-        *bytes += notification.bytes();
-        if *bytes > 2 * MAX_BYTES {
-            return self.activity.end(Ending::MissedNotification);
+    fn push(&self, held: &Arc<Held>) {
+        let mut unsent = self.unsent.lock();
+        if unsent.has_missed || unsent.bytes + held.notification.bytes() > 2 * MAX_BYTES {
+            drop(unsent);
+            return self.miss();
         }
-        all.push(notification.clone());
+        unsent.bytes += held.notification.bytes();
+        unsent.all.push_back(held.clone());
         self.arrival.notify_one();
+    }
+
+    fn miss(&self) {
+        *self.unsent.lock() = Unsent { has_missed: true, ..Unsent::default() };
+        self.activity.end(Ending::MissedNotification);
+    }
+}
+
+impl Audiences {
+    /// Ends the listeners that are furthest behind until the budget allows `bytes` more, if that helps.
+    fn make_room(&self, bytes: usize) -> bool {
+        while !self.work.run(|| lg_memory::has_room(bytes)) {
+            let audiences = Vec::from_iter(self.by_database.lock().values().cloned());
+            let inboxes =
+                audiences.iter().flat_map(|own| Vec::from_iter(own.members.lock().all.values().cloned()));
+            let backlog = |own: &Arc<Inbox>| own.unsent.lock().bytes;
+            match inboxes.filter(|own| backlog(own) > SMALL_BACKLOG).max_by_key(backlog) {
+                Some(furthest) => furthest.miss(),
+                None => return false,
+            }
+        }
+        true
+    }
+
+    fn hold(&self, notifications: Vec<Notification>) -> Arrived {
+        if !self.make_room(notifications.iter().map(Notification::bytes).sum()) {
+            return Arrived::Refused(notifications.into_iter().map(|own| own.channel).collect());
+        }
+        let held = |notification: Notification| {
+            Arc::new(Held { _charge: self.work.run(|| Charge::new(notification.bytes())), notification })
+        };
+        Arrived::Held(notifications.into_iter().map(held).collect())
     }
 }
 
@@ -80,7 +138,7 @@ impl Listener {
         let inbox =
             Arc::new(Inbox { activity: activity.clone(), unsent: Mutex::default(), arrival: Notify::new() });
         let audience = {
-            let mut audiences = node.audiences.0.lock();
+            let mut audiences = node.audiences.by_database.lock();
             let audience = audiences.entry(database).or_insert_with(|| {
                 let (joined, (is_listed, members)) = (node.host.clock.now(), Default::default());
                 let audience = Arc::new(Audience { database, joined, is_listed, members });
@@ -120,10 +178,16 @@ impl Listener {
         }
     }
 
-    /// Those that its client has yet to be sent.
-    pub fn take(&self) -> impl Iterator<Item = Arc<Notification>> {
-        let (all, _) = std::mem::take(&mut *self.inbox.unsent.lock());
-        all.into_iter().filter(|own| self.channels.contains(&own.channel))
+    /// The next that its client has yet to be sent.
+    pub fn take(&self) -> Option<Arc<Held>> {
+        let Unsent { all, bytes, .. } = &mut *self.inbox.unsent.lock();
+        let mut taken =
+            std::iter::from_fn(|| all.pop_front()).inspect(|own| *bytes -= own.notification.bytes());
+        let next = taken.find(|own| self.channels.contains(&own.notification.channel));
+        if !all.is_empty() {
+            self.inbox.arrival.notify_one();
+        }
+        next
     }
 
     /// Returns when there may be more to take.
@@ -159,7 +223,7 @@ async fn keep(node: Weak<Node>, audience: Arc<Audience>) {
                 != Some(&audience.joined)
         };
         {
-            let mut audiences = node.audiences.0.lock();
+            let mut audiences = node.audiences.by_database.lock();
             let members = audience.members.lock();
             if !is_struck_off && !members.all.is_empty() {
                 continue;
@@ -177,7 +241,7 @@ pub fn serve(node: &Arc<Node>) {
     let own = node.clone();
     node.net.accept(move |from, Announcement { database, joined, notifications }, sender, receiver| {
         let Some(audience) =
-            own.audiences.0.lock().get(&database).filter(|own| own.joined == joined).cloned()
+            own.audiences.by_database.lock().get(&database).filter(|own| own.joined == joined).cloned()
         else {
             return sender.finish();
         };
@@ -185,12 +249,12 @@ pub fn serve(node: &Arc<Node>) {
         let (done, next) = oneshot::channel::<()>();
         let (earlier, node) = (audience.members.lock().latest.replace(next), own.clone());
         own.host.statement_runtime().spawn(async move {
-            let mut sender = sender;
+            let (mut sender, arrived) = (sender, node.audiences.hold(notifications));
             let has_committed = outcome(&node, from, &mut sender, receiver).await;
             if let Some(earlier) = earlier {
                 let _ = earlier.await;
             }
-            audience.pass_on(notifications, has_committed);
+            audience.pass_on(arrived, has_committed);
             drop(done);
             sender.finish();
         });
@@ -209,12 +273,15 @@ async fn outcome(node: &Node, from: NodeId, sender: &mut Sender, mut receiver: R
 }
 
 impl Audience {
-    fn pass_on(&self, notifications: Vec<Notification>, has_committed: Option<bool>) {
-        for notification in notifications.into_iter().filter(|_| has_committed != Some(false)).map(Arc::new) {
-            for inbox in self.members.lock().on(&notification.channel) {
-                match has_committed {
-                    Some(_) => inbox.push(&notification),
-                    None => inbox.activity.end(Ending::MissedNotification),
+    fn pass_on(&self, arrived: Arrived, has_committed: Option<bool>) {
+        let miss = |channel: &str| self.members.lock().on(channel).for_each(|inbox| inbox.miss());
+        match (arrived, has_committed) {
+            (_, Some(false)) => {}
+            (Arrived::Refused(channels), _) => channels.iter().for_each(|channel| miss(channel)),
+            (Arrived::Held(all), None) => all.iter().for_each(|held| miss(&held.notification.channel)),
+            (Arrived::Held(all), Some(true)) => {
+                for held in all {
+                    self.members.lock().on(&held.notification.channel).for_each(|inbox| inbox.push(&held));
                 }
             }
         }

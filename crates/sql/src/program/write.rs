@@ -274,7 +274,10 @@ impl Writing {
         let mut steps = 0..MAX_STEPS_AT_OWNER;
         let mut is_too_long = |expr: &Expr| expr.any(&mut |_| steps.next().is_none());
         let is_unfit = |expr: &Expr| is_too_long(expr) || !expr.is_proportional() || asks_session(expr);
+        let only_inserts =
+            matches!(&action, Action::Insert(conflict) if !matches!(conflict, Conflict::Update(_)));
         if !generated.is_empty()
+            || !only_inserts && !stored.table.publications.is_empty() && !stored.table.has_replica_identity()
             || triggers.is_some()
             || stored.table.on_commit != Default::default()
             || own.into_iter().chain(self.checks()).chain(&returning).any(is_unfit)

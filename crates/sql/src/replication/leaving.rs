@@ -12,21 +12,22 @@ use super::slot::reader_of;
 use super::source::Source;
 use crate::feed::ROUND;
 use crate::server::Node;
-use crate::session::Session;
 use crate::store::Slot;
 
 /// Some clients confirm only every 10 s. Other changes to the catalog wait meanwhile.
 const PATIENCE: Duration = Duration::from_secs(30);
 
-/// Each table's places in publications that end, or that will send other operations.
-fn endings<'a>(base: &'a Catalog, new: &'a Catalog) -> Vec<(&'a Table, Joined)> {
-    let operations = |catalog: &'a Catalog, oid: Oid| Some(&catalog.entry(oid)?.publication()?.operations);
+/// Each table's places in publications that end, or that will send other operations or have another name.
+pub(super) fn endings<'a>(base: &'a Catalog, new: &'a Catalog) -> Vec<(&'a Table, Joined)> {
+    let terms = |catalog: &'a Catalog, oid: Oid| {
+        catalog.entry(oid)?.publication().map(|own| (&own.name, &own.operations))
+    };
     let mut endings = Vec::new();
     for edit in base.edits(new) {
         let Some(table) = edit.old.and_then(Entry::table) else { continue };
         let ended = table.publications.iter().filter(|&(oid, joined)| {
             edit.new.and_then(Entry::table).and_then(|own| own.publications.get(oid)) != Some(joined)
-                || operations(base, *oid) != operations(new, *oid)
+                || terms(base, *oid) != terms(new, *oid)
         });
         endings.extend(BTreeSet::from_iter(ended.map(|own| *own.1)).into_iter().map(|own| (&**table, own)));
     }
@@ -34,8 +35,9 @@ fn endings<'a>(base: &'a Catalog, new: &'a Catalog) -> Vec<(&'a Table, Joined)> 
 }
 
 /// A slot knows only the tables that it has read, and not its publications. So any later table may be one of its own.
-fn may_read(slot: &Slot, base: &Catalog, table: &Table, joined: Joined) -> bool {
-    slot.shapes.since(table.oid, joined).is_some() && base.may_publish(table) == Some(slot.database)
+pub(super) fn may_read(slot: &Slot, base: &Catalog, table: &Table, joined: Joined) -> bool {
+    (joined == Joined::default() || slot.shapes.since(table.oid, joined).is_some())
+        && base.may_publish(table) == Some(slot.database)
 }
 
 async fn is_behind(node: &Node, slot: &Slot, base: &Catalog, table: &Table, joined: Joined) -> Result<bool> {
@@ -55,24 +57,14 @@ async fn is_behind(node: &Node, slot: &Slot, base: &Catalog, table: &Table, join
 }
 
 /// Call before `new` commits, while its changed tables are leased. It waits only for slots that are being read.
-pub async fn await_slots(session: &mut Session, base: &Catalog, new: &Catalog, wait: Wait) -> Result<()> {
-    let (node, endings) = (&*session.node, endings(base, new));
+pub async fn await_slots(node: &Node, base: &Catalog, new: &Catalog, wait: Wait) -> Result<()> {
+    let endings = endings(base, new);
     if endings.is_empty() {
         return Ok(());
     }
     let deadline = Instant::now() + if let Wait::For(time) = wait { time.min(PATIENCE) } else { PATIENCE };
     let mut slots = Slot::all(&node.gateway).await?;
     for (table, joined) in endings {
-        if !session.txn.writes_so_far(table.id).is_empty()
-            && let Some(slot) = slots.iter().find(|slot| may_read(slot, base, table, joined))
-        {
-            let (slot, table) = (&slot.name, &table.name);
-            return Err(error!(
-                OBJECT_IN_USE,
-                "replication slot \"{slot}\" would miss this transaction's changes of table \"{table}\""
-            )
-            .with_detail("Commit them before the table leaves its publication."));
-        }
         let mut passed = 0;
         while let Some(slot) = slots.get(passed) {
             if !is_behind(node, slot, base, table, joined).await? {

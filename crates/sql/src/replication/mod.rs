@@ -1,10 +1,11 @@
 //! Logical replication to PostgreSQL's subscribers (docs/replication.md, journal/replication.md).
 //!
 //! `slot` makes and drops slots, and saves what their clients confirm. `stream` merges tables' changes into transactions,
-//! and `source` orders those of one table. `leaving` holds a table back for its slots.
+//! and `source` orders those of one table. `leaving` holds a table back for its slots, and `sendable` refuses what they would miss.
 //! `connection/replication.rs` talks to the client.
 
 mod leaving;
+mod sendable;
 mod slot;
 mod source;
 mod stream;
@@ -14,6 +15,7 @@ use lg_rows::Position;
 use lg_types::{PgLsn, Result, error};
 
 pub use self::leaving::await_slots;
+pub use self::sendable::check_can_be_sent;
 pub use self::slot::{Exported, Progress, SLOTS, slots};
 pub use self::stream::{Piece, Stream};
 use crate::server::Node;

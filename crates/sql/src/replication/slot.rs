@@ -107,6 +107,12 @@ impl Session {
         created: Timestamp,
         snapshot: SnapshotUse,
     ) -> Result<(PgLsn, Option<Exported>)> {
+        // A commit that has looked for slots without finding this one must come before its snapshot.
+        if !self.transaction.holds_catalog() {
+            let mut txn = self.node.gateway.session(crate::ADMIN);
+            self.node.store.lock_version(&mut txn, self.patience()).await?;
+            txn.rollback().await;
+        }
         let (slot, txn) = self.slot_from_now(name, snapshot).await?;
         let (begins, at) = (PgLsn(slot.confirmed), Arc::new(slot.created));
         let exported = (snapshot != SnapshotUse::Nothing)

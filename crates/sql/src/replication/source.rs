@@ -1,15 +1,16 @@
 //! One published table: its changes of one transaction, in an order in which a subscriber's unique keys hold.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use lg_catalog::{Catalog, Operation, Table};
+use lg_catalog::{Catalog, Operation, Publication, Table};
 use lg_rows::{Position, RowChange};
 use lg_types::{Result, Timestamp, error, shrunk};
 use lg_value::{Remark, Value, key};
 use lg_wire::pgoutput::{Change, Column, Transaction};
 
 use super::stream::Sink;
-use crate::feed::{Follower, Place, shape_is_gone};
+use crate::feed::{Follower, Note, Place, shape_is_gone};
 use crate::server::Node;
 
 /// A table's changes in a larger transaction are read again for each kind, since a load can be of any size.
@@ -26,42 +27,44 @@ enum Kind {
     /// The transaction inserted and deleted the row.
     Transient,
     Insert,
-}
-
-impl Kind {
-    fn of(change: &RowChange) -> Option<Kind> {
-        Some(match (Remark::of(&change.row), change.row.is_some(), change.had_row != Some(false)) {
-            (Some(Remark::Transient), _, false) => Kind::Transient,
-            (Some(Remark::Transient), _, true) | (_, false, true) => Kind::Delete,
-            (_, false, false) => return None,
-            (_, true, false) => Kind::Insert,
-            (Some(Remark::TakesValue), ..) => Kind::Taker,
-            (None, ..) => Kind::Update,
-        })
-    }
+    /// An insert at a key whose row the transaction has deleted.
+    Refill,
 }
 
 /// What follows the deletions, given how many changes there are of each kind.
 ///
 /// A plain update fills no value that another row has had, so it can come at any time. All others come once their values
 /// are free. Takers may need each other's, even in a circle, so several are taken out first and put back last.
-fn passes(counts: [usize; 5], may_reinsert: bool) -> impl Iterator<Item = (Kind, &'static [Change])> {
+fn passes(counts: [usize; 6], may_reinsert: bool) -> impl Iterator<Item = (Kind, &'static [Change])> {
     let reinserts = may_reinsert && counts[Kind::Taker as usize] + counts[Kind::Transient as usize] > 1;
-    let all: [(_, &[_]); 5] = [
+    let all: [(_, &[_]); 6] = [
         (Kind::Taker, if reinserts { &[Change::Delete] } else { &[] }),
         (Kind::Update, &[Change::Update]),
         (Kind::Transient, &[Change::Insert, Change::Delete]),
         (Kind::Taker, if reinserts { &[Change::Insert] } else { &[Change::Update] }),
         (Kind::Insert, &[Change::Insert]),
+        (Kind::Refill, &[Change::Insert]),
     ];
     all.into_iter().filter(move |(kind, messages)| counts[*kind as usize] > 0 && !messages.is_empty())
 }
 
+fn operation_of(message: Change) -> Operation {
+    match message {
+        Change::Insert => Operation::Insert,
+        Change::Update => Operation::Update,
+        Change::Delete => Operation::Delete,
+    }
+}
+
 pub struct Source {
     pub follower: Follower,
-    pub operations: BTreeSet<Operation>,
-    /// The positions of the columns that the client was last told of, unless its shape has changed since.
-    told: Option<Vec<usize>>,
+    /// The client's, each with the time from which it has the table.
+    pub publications: Vec<(Arc<Publication>, Timestamp)>,
+    /// What those send of the present transaction, and what its marker has said.
+    operations: BTreeSet<Operation>,
+    note: Note,
+    /// The columns that the client was last told of, by position, unless they have changed since.
+    told: Option<Vec<(usize, lg_catalog::Column)>>,
 }
 
 impl Source {
@@ -79,46 +82,110 @@ impl Source {
         let storage = table.shapes(catalog).find(|own| own.since == since).ok_or_else(shape_is_gone)?.storage;
         let position = Position { at: from.max(joined), ..Position::default() };
         let place = Place { oid: table.oid, since, storage, moved_at: Timestamp::MIN, position };
-        Ok(Source {
-            follower: Follower::resume(node, catalog, place)?,
-            operations: BTreeSet::new(),
-            told: None,
-        })
+        Ok(Source::of(Follower::resume(node, catalog, place)?))
     }
 
-    /// If the table's shape changes at its present time, says whether its rows are gone too.
-    pub async fn pass_marker(&mut self, node: &Node, until: Timestamp) -> Result<Option<bool>> {
-        let Some(old) = self.follower.pass_marker(node).await? else { return Ok(None) };
-        self.told = None;
-        self.follower.look_ahead(node, until).await?;
-        Ok(Some(old.shape.storage != self.follower.envelope.shape.storage))
+    fn of(follower: Follower) -> Source {
+        let (publications, operations, note, told) = Default::default();
+        Source { follower, publications, operations, note, told }
+    }
+
+    fn sends(&self, operations: &[Operation]) -> bool {
+        operations.iter().all(|own| self.operations.contains(own))
+    }
+
+    /// Enters the transaction of the time `at`. If that has a marker, says whether the client is to truncate the table,
+    /// and sends what was written before that.
+    pub async fn begin(
+        &mut self,
+        node: &Node,
+        sink: &mut Sink,
+        transaction: &mut Transaction,
+        [at, until]: [Timestamp; 2],
+    ) -> Result<Option<bool>> {
+        let joined = self.publications.iter().filter(|(_, from)| *from <= at);
+        self.operations = joined.flat_map(|(own, _)| &own.operations).copied().collect();
+        if !std::mem::take(&mut self.note).dropped.is_empty() {
+            self.told = None;
+        }
+        let Some((old, note)) = self.follower.pass_marker(node).await? else { return Ok(None) };
+        let has_moved = old.envelope.shape.storage != self.follower.envelope.shape.storage;
+        // A copy is sent as a truncation and all rows, or not at all.
+        let sends_copy = note.is_copy && self.sends(&[Operation::Truncate, Operation::Insert]);
+        if note.has_earlier_writes && has_moved && !sends_copy {
+            let (operations, note) = (self.operations.clone(), Note { joins: note.joins, ..Note::default() });
+            let mut earlier = Source { operations, note, told: self.told.take(), ..Source::of(old) };
+            earlier.follower.look_ahead(node, at).await?;
+            earlier.send(node, sink, transaction, [at, at]).await?;
+        }
+        if note.is_copy && !sends_copy {
+            self.follower.skip_copied();
+        }
+        let is_truncated = has_moved && (sends_copy || !note.is_copy && self.sends(&[Operation::Truncate]));
+        (self.note, self.told) = (note, None);
+        self.follower.look_ahead(node, until).await.map(|()| Some(is_truncated))
+    }
+
+    /// Subscribers compute generated columns for themselves.
+    fn columns(&self, node: &Node) -> Vec<(usize, lg_catalog::Column)> {
+        let (catalog, mut all) =
+            (node.store.known().catalog.clone(), self.follower.envelope.shape.columns.clone());
+        for (at, dropped) in self.note.dropped.iter().rev() {
+            if all.iter().all(|own| own.name != dropped.name) {
+                all[*at] = dropped.clone();
+            }
+        }
+        let present = catalog.entry(self.follower.oid).and_then(|own| own.table());
+        // The present columns stand in for what older shapes do not say.
+        let is_sent = |(at, own): &(usize, lg_catalog::Column)| {
+            let now = present.and_then(|table| table.columns.get(*at));
+            !own.hidden
+                && own.generated.is_none()
+                && now.is_none_or(|now| !now.is_row_id() && now.generated.is_none())
+        };
+        all.into_iter().enumerate().filter(is_sent).collect()
+    }
+
+    fn has_identity(&self, node: &Node) -> bool {
+        let has_key = |sent: &[(usize, _)]| {
+            self.follower.envelope.shape.key.iter().all(|key| sent.iter().any(|(at, _)| at == key))
+        };
+        self.told.as_deref().map_or_else(|| has_key(&self.columns(node)), has_key)
     }
 
     /// Tells the client of the table's columns, if it needs that.
     pub fn describe(&mut self, node: &Node, sink: &mut Sink, transaction: &mut Transaction) {
+        if self.told.is_some() {
+            return;
+        }
+        let (has_identity, told) = (self.has_identity(node), self.columns(node));
         let (oid, shape) = (self.follower.oid, &self.follower.envelope.shape);
-        self.told.get_or_insert_with(|| {
-            let catalog = node.store.known().catalog.clone();
-            let columns = catalog.entry(oid).and_then(|own| own.table()).map_or(&[][..], |own| &own.columns);
-            let is_sent = |at: &usize| {
-                !shape.columns[*at].hidden
-                    && columns.get(*at).is_none_or(|own| !own.is_row_id() && own.generated.is_none())
-            };
-            let told = Vec::from_iter((0..shape.columns.len()).filter(is_sent));
-            let has_identity = shape.key.iter().all(|at| told.contains(at));
-            let describe = |at: &usize| {
-                let own = &shape.columns[*at];
-                let is_key = has_identity && shape.key.contains(at);
-                Column { name: &own.name, is_key, type_oid: own.ty.oid(), type_modifier: own.type_modifier() }
-            };
-            transaction.relation(
-                &mut sink.bytes,
-                oid,
-                [&shape.schema, &shape.name],
-                &Vec::from_iter(told.iter().map(describe)),
-            );
-            told
+        let columns = told.iter().map(|(at, own)| Column {
+            name: &own.name,
+            is_key: has_identity && shape.key.contains(at),
+            type_oid: own.ty.oid(),
+            type_modifier: own.type_modifier(),
         });
+        transaction.relation(&mut sink.bytes, oid, [&shape.schema, &shape.name], &Vec::from_iter(columns));
+        self.told = Some(told);
+    }
+
+    /// `None` if there is nothing to send.
+    fn kind_of(&self, change: &RowChange, has_identity: bool) -> Option<Kind> {
+        let may_update = has_identity && self.sends(&[Operation::Update]);
+        Some(match (Remark::of(&change.row), change.row.is_some(), change.had_row != Some(false)) {
+            (Some(Remark::Transient), _, false) => Kind::Transient,
+            // The client keeps the row, as it was last written.
+            (Some(Remark::Transient), _, true) if may_update && !self.sends(&[Operation::Delete]) => {
+                Kind::Taker
+            }
+            (Some(Remark::Transient), _, true) | (_, false, true) => Kind::Delete,
+            (_, false, false) => return None,
+            (_, true, false) => Kind::Insert,
+            (Some(Remark::Refills), ..) if !may_update || !self.sends(&[Operation::Insert]) => Kind::Refill,
+            (Some(Remark::TakesValue | Remark::Refills), ..) => Kind::Taker,
+            (None, ..) => Kind::Update,
+        })
     }
 
     /// Sends its changes of the time `at`, and looks ahead to `until`.
@@ -129,29 +196,32 @@ impl Source {
         transaction: &mut Transaction,
         [at, until]: [Timestamp; 2],
     ) -> Result<()> {
-        let (first, mut counts, mut held, mut bytes) = (self.follower.place(), [0; 5], Vec::new(), 0);
-        while let Some((kind, change)) = next(&mut self.follower, node, [at, until]).await? {
-            if kind == Kind::Delete {
+        let (first, mut counts, mut held, mut bytes) = (self.follower.place(), [0; 6], Vec::new(), 0);
+        let has_identity = self.has_identity(node);
+        while let Some(change) = next(&mut self.follower, node, [at, until]).await? {
+            let Some(kind) = self.kind_of(&change, has_identity) else { continue };
+            if matches!(kind, Kind::Delete | Kind::Refill) {
                 self.write(node, sink, transaction, &change, &[Change::Delete])?;
                 sink.send_if_full().await?;
-            } else {
+            }
+            if kind != Kind::Delete {
                 (counts[kind as usize], bytes) = (counts[kind as usize] + 1, bytes + change.bytes());
                 held.extend((bytes <= most_held_bytes()).then_some((kind, change)));
             }
         }
-        let may_reinsert =
-            [Operation::Delete, Operation::Insert].iter().all(|own| self.operations.contains(own));
+        let may_reinsert = self.sends(&[Operation::Insert, Operation::Update, Operation::Delete]);
         for (wanted, messages) in passes(counts, may_reinsert) {
             if bytes <= most_held_bytes() {
                 for (_, change) in held.iter().filter(|(kind, _)| *kind == wanted) {
                     self.write(node, sink, transaction, change, messages)?;
+                    sink.send_if_full().await?;
                 }
                 continue;
             }
             let mut again = Follower::resume(node, &node.store.known().catalog.clone(), first.clone())?;
             again.look_ahead(node, at).await?;
-            while let Some((kind, change)) = next(&mut again, node, [at, at]).await? {
-                if kind == wanted {
+            while let Some(change) = next(&mut again, node, [at, at]).await? {
+                if self.kind_of(&change, has_identity) == Some(wanted) {
                     self.write(node, sink, transaction, &change, messages)?;
                     sink.send_if_full().await?;
                 }
@@ -168,24 +238,28 @@ impl Source {
         change: &RowChange,
         messages: &[Change],
     ) -> Result<()> {
+        let needs_identity = |own: Operation| own != Operation::Insert && self.sends(&[own]);
+        if sink.is_muted {
+            return Ok(());
+        } else if messages.iter().copied().map(operation_of).any(needs_identity) && !self.has_identity(node) {
+            // Such a write came before the table joined.
+            if self.note.joins {
+                return Ok(());
+            }
+            return Err(error!(
+                NOT_IN_PREREQUISITE_STATE,
+                "table \"{}\" had no replica identity when a row of it was changed",
+                self.follower.envelope.shape.name
+            )
+            .with_detail("Drop the slot, and copy again."));
+        }
         for &message in messages {
-            let operation = match message {
-                Change::Insert => Operation::Insert,
-                Change::Update => Operation::Update,
-                Change::Delete => Operation::Delete,
-            };
-            if !self.operations.contains(&operation) || sink.is_muted {
+            let operation = operation_of(message);
+            if !self.sends(&[operation]) {
                 continue;
             }
             self.describe(node, sink, transaction);
             let (shape, told) = (&self.follower.envelope.shape, self.told.as_deref().unwrap_or_default());
-            if operation != Operation::Insert && !shape.key.iter().all(|at| told.contains(at)) {
-                return Err(error!(
-                    NOT_IN_PREREQUISITE_STATE,
-                    "table \"{}\" had no replica identity when a row of it was changed", shape.name
-                )
-                .with_detail("Publish only its inserts, or take it out of the publication."));
-            }
             let mut values = Vec::new();
             match Remark::row(change.row.clone()).filter(|_| operation != Operation::Delete) {
                 Some(row) => values = row.decode()?,
@@ -197,22 +271,16 @@ impl Source {
                     }
                 }
             }
-            let value = |&at: &usize| {
-                let column = &shape.columns[at];
-                Some((values.get(at).unwrap_or(&column.missing), &column.ty))
+            let values = told.iter().map(|(at, column)| {
+                Some((values.get(*at).unwrap_or(&column.missing), &column.ty))
                     .filter(|(value, _)| !value.is_null())
-            };
+            });
             let (is_binary, context) = (sink.is_binary, &sink.context);
             let write = |(value, ty): (&Value, _), out: &mut _| match is_binary {
                 true => value.write_binary(ty, out),
                 false => value.write_text(ty, context, out),
             };
-            transaction.change(
-                &mut sink.bytes,
-                (message, self.follower.oid),
-                (told.iter().map(value), is_binary),
-                write,
-            );
+            transaction.change(&mut sink.bytes, (message, self.follower.oid), (values, is_binary), write);
         }
         Ok(())
     }
@@ -223,12 +291,12 @@ async fn next(
     follower: &mut Follower,
     node: &Node,
     [at, until]: [Timestamp; 2],
-) -> Result<Option<(Kind, RowChange)>> {
+) -> Result<Option<RowChange>> {
     while follower.time() == at {
         let change = follower.pop(node).await?;
         follower.look_ahead(node, until).await?;
-        if let Some(found) = change.and_then(|change| Some((Kind::of(&change)?, change))) {
-            return Ok(Some(found));
+        if change.is_some() {
+            return Ok(change);
         }
     }
     Ok(None)

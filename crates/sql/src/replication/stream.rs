@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use lg_catalog::{Catalog, Oid, Operation, Table};
+use lg_catalog::{Catalog, Oid, Table};
 use lg_rows::Position;
 use lg_types::{Error, PgLsn, Result, SqlState, TableId, Timestamp, error};
 use lg_value::Context;
@@ -29,6 +29,7 @@ pub struct Piece {
     pub bytes: Vec<u8>,
     /// It completes every transaction before this.
     pub reached: Timestamp,
+    pub ends_inside: bool,
     /// Each holds from its position on.
     pub shapes: Vec<(Timestamp, Shapes)>,
 }
@@ -40,6 +41,7 @@ pub(super) struct Sink {
     pub is_binary: bool,
     /// The client has the present transaction already, though its slot does not say so.
     pub is_muted: bool,
+    is_inside: bool,
     reached: Timestamp,
     shapes: Vec<(Timestamp, Shapes)>,
     pieces: mpsc::Sender<Piece>,
@@ -48,7 +50,8 @@ pub(super) struct Sink {
 impl Sink {
     async fn send(&mut self) -> Result<()> {
         let (bytes, shapes) = (std::mem::take(&mut self.bytes), std::mem::take(&mut self.shapes));
-        self.pieces.send(Piece { bytes, reached: self.reached, shapes }).await.map_err(Error::internal)?;
+        let piece = Piece { bytes, reached: self.reached, ends_inside: self.is_inside, shapes };
+        self.pieces.send(piece).await.map_err(Error::internal)?;
         // A long transaction must not keep the thread.
         tokio::task::yield_now().await;
         Ok(())
@@ -113,7 +116,7 @@ impl Stream {
             ));
         }
         let (pieces, receiver) = mpsc::channel(1);
-        let (bytes, shapes, is_muted) = Default::default();
+        let (bytes, shapes, is_muted, is_inside) = Default::default();
         let context = session.present_context();
         let stream = Stream {
             node,
@@ -124,7 +127,16 @@ impl Stream {
             sources: Vec::new(),
             shapes: slot.shapes.clone(),
             numbers: None,
-            sink: Sink { bytes, context, is_binary, is_muted, reached: slot.confirmed, shapes, pieces },
+            sink: Sink {
+                bytes,
+                context,
+                is_binary,
+                is_muted,
+                is_inside,
+                reached: slot.confirmed,
+                shapes,
+                pieces,
+            },
         };
         Ok((stream, receiver))
     }
@@ -195,7 +207,8 @@ impl Stream {
                     Source::open(&self.node, (catalog, table), joined.at, (self.sink.reached, since))?
                 }
             };
-            source.operations = catalog.published_operations(table, |oid| numbers.contains(oid));
+            let own = catalog.publications_of(table).filter(|(own, _)| numbers.contains(&own.oid));
+            source.publications = own.map(|(own, joined)| (own.clone(), joined.at)).collect();
             sources.push(source);
         }
         self.sources = sources;
@@ -214,11 +227,11 @@ impl Stream {
         let (node, sink, now) = (&*self.node, &mut self.sink, micros_since_1970());
         let mut transaction = Transaction::new(at, now - node.host.age(at).as_micros() as i64, now);
         let (mut truncated, mut has_new_shape) = (Vec::new(), false);
-        sink.is_muted = at < self.from;
+        (sink.is_muted, sink.is_inside) = (at < self.from, true);
         for source in self.sources.iter_mut().filter(|own| own.follower.time() == at) {
-            let lost_rows = source.pass_marker(node, until).await?;
-            has_new_shape |= lost_rows.is_some();
-            if lost_rows == Some(true) && source.operations.contains(&Operation::Truncate) && !sink.is_muted {
+            let is_truncated = source.begin(node, sink, &mut transaction, [at, until]).await?;
+            has_new_shape |= is_truncated.is_some();
+            if is_truncated == Some(true) && !sink.is_muted {
                 source.describe(node, sink, &mut transaction);
                 truncated.push(source.follower.oid);
             }
@@ -230,7 +243,7 @@ impl Stream {
         for source in self.sources.iter_mut().filter(|own| own.follower.time() == at) {
             source.send(node, sink, &mut transaction, [at, until]).await?;
         }
-        sink.reached = transaction.end();
+        (sink.reached, sink.is_inside) = (transaction.end(), false);
         transaction.commit(&mut sink.bytes);
         if has_new_shape {
             self.note_shapes();

@@ -91,7 +91,7 @@ impl Executor<'_> {
     ) -> Result<()> {
         let (txn, mut all) = (&self.session.txn, Vec::new());
         let adds_rows = changes.moves.iter().any(|moves| moves.index.is_none() && !moves.filled.is_empty());
-        if adds_rows && txn.has_freed_values_by_load(writing.stored.table.id) {
+        if adds_rows && txn.has_freed_by_load(writing.stored.table.id) {
             return Ok(());
         }
         let in_place =
@@ -120,6 +120,9 @@ impl Executor<'_> {
         changes.moves.retain(|moves| !moves.filled.is_empty() || !moves.freed.is_empty());
         all.retain(|(.., rows)| !rows.is_empty());
         for (index, replaces, rows) in all {
+            if index.is_none() && rows[0].1.is_none() {
+                self.note_deletions_by_load(&writing.stored.table);
+            }
             let loading = self.loading(loads, writing, (index, replaces), &rows[0].0).await?;
             self.note_written(rows.len());
             let added = self.session.txn.load(loading, rows).await;

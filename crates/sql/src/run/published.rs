@@ -3,6 +3,7 @@
 use lg_catalog::{Operation, Publication, Table};
 use lg_txn::UniqueIndex;
 use lg_types::{Key, Result, error};
+use lg_value::Remark;
 
 use super::Edit;
 use crate::driver::Executor;
@@ -40,18 +41,47 @@ impl Executor<'_> {
         }
     }
 
+    /// Whether some publication would get wrong a deletion and an insert of one key that come as an update.
+    fn tells_refills(&self, table: &Table) -> bool {
+        let writes = [Operation::Insert, Operation::Update, Operation::Delete];
+        !table.publications.is_empty()
+            && self.session.node.host.active_version() >= Remark::REFILLS_SINCE
+            && (self.session.catalog().publications_of(table))
+                .any(|(own, _)| !writes.iter().all(|write| own.operations.contains(write)))
+    }
+
+    pub(super) fn note_inserts<'a>(
+        &mut self,
+        table: &Table,
+        mut keys: impl Iterator<Item = &'a Key>,
+    ) -> Result<()> {
+        match self.tells_refills(table) {
+            true => keys.try_for_each(|key| self.session.txn.note_refill(table.id, key)),
+            false => Ok(()),
+        }
+    }
+
+    /// A later insert of one of those keys may need a remark.
+    pub(super) fn note_deletions_by_load(&mut self, table: &Table) {
+        if self.tells_refills(table)
+            || (0..table.indexes.len()).any(|at| published_unique(table, at).is_some())
+        {
+            self.session.txn.note_deletions_by_load(table.id);
+        }
+    }
+
     /// A subscriber finds the row of an update or a deletion by its primary key.
     pub(super) fn check_replica_identity(&self, table: &Table, edits: &[Edit]) -> Result<()> {
         if table.has_replica_identity() {
             return Ok(());
         }
-        let published = self.session.catalog().published_operations(table, |_| true);
+        let catalog = self.session.catalog();
         for edit in edits.iter().filter(|edit| edit.old.is_some()) {
             let (operation, verb) = match edit.new {
                 Some(_) => (Operation::Update, "update"),
                 None => (Operation::Delete, "delete from"),
             };
-            if published.contains(&operation) {
+            if catalog.publications_of(table).any(|(own, _)| own.operations.contains(&operation)) {
                 return Err(error!(
                     NOT_IN_PREREQUISITE_STATE,
                     "cannot {verb} table \"{}\" because it does not have a replica identity and publishes {}s",

@@ -93,6 +93,9 @@ impl Executor<'_> {
         }
         self.session.txn.lock(stored.storage(), vec![Span::Range(range.clone())], locking).await?;
         self.check_writes_in(stored, &range).await?;
+        if modify.set.is_none() {
+            self.note_deletions_by_load(&stored.table);
+        }
         let mut loads = Loads::default();
         for (index, product) in &products {
             let replaces = !matches!(product, Product::FilledEntries(_));

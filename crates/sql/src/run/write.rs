@@ -355,6 +355,9 @@ impl Executor<'_> {
             let mut deleted = freed.iter().filter(|_| index.is_none());
             deleted.try_for_each(|key| self.note_deletion(&writing.stored.table, key))?;
             freed.into_iter().try_for_each(|key| self.buffer(table, key, None))?;
+            if index.is_none() {
+                self.note_inserts(&writing.stored.table, filled.iter().map(|(key, ..)| key))?;
+            }
             filled.into_iter().try_for_each(|(key, row, _)| self.buffer(table, key, Some(row)))?;
         }
         Ok(())

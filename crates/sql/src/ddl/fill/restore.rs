@@ -53,6 +53,10 @@ impl Executor<'_> {
                 let indexes = table.indexes.iter_mut().map(|index| &mut index.id);
                 indexes.chain([&mut table.id]).for_each(|id| *id = storage[id]);
                 editor.put_table(&table);
+                // A single table comes back beside the original, as something to read.
+                if restore.only.is_none() {
+                    editor.note_restored(&table);
+                }
             } else if let Some(sequence) = entry.sequence() {
                 editor.restore_counter(sequence, &rows).await?;
             } else {

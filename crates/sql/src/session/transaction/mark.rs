@@ -36,6 +36,8 @@ pub struct Savepoint {
     /// The draft's base, and what the draft was then.
     draft: Option<(Arc<Catalog>, Arc<Catalog>)>,
     views_to_close: Vec<Oid>,
+    /// How many the draft had.
+    steps: usize,
     new_password: Option<Arc<Role>>,
     pub portals: u64,
     meanings: Meanings,
@@ -76,6 +78,7 @@ impl Session {
             mark,
             draft: transaction.draft.as_ref().map(|draft| (draft.base.clone(), draft.current.clone())),
             views_to_close: transaction.draft.iter().flat_map(|draft| draft.views_to_close.clone()).collect(),
+            steps: transaction.draft.as_ref().map_or(0, |draft| draft.steps.len()),
             new_password: transaction.new_password.clone(),
             portals: self.portals.opened(),
             meanings: transaction.meanings.clone(),
@@ -160,6 +163,7 @@ impl Session {
                 savepoint.draft.clone().unwrap_or_else(|| (draft.base.clone(), draft.base.clone()));
             draft.restore(base, current);
             draft.views_to_close.clone_from(&savepoint.views_to_close);
+            draft.steps.truncate(savepoint.steps);
             self.sequences.forget_missing(&draft.current);
         }
         self.portals.close_since(savepoint.portals);

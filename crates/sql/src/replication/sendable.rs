@@ -1,0 +1,40 @@
+//! A slot never skips, so a commit that one could not send is refused.
+
+use lg_catalog::Entry;
+use lg_types::{Result, error};
+
+use super::leaving::{endings, may_read};
+use crate::ddl::Draft;
+use crate::session::Session;
+use crate::store::Slot;
+
+/// Call under the lease on the catalog's version, for which a new slot waits.
+pub async fn check_can_be_sent(session: &mut Session, draft: &Draft) -> Result<()> {
+    let (base, current, mut unsendable) = (&*draft.base, &*draft.current, Vec::new());
+    for (table, joined) in endings(base, current) {
+        if draft.steps_of(table.oid, &session.txn).change_rows(table.id) {
+            unsendable.push((base, table, joined, "Commit them before the table leaves its publication."));
+        }
+    }
+    for edit in base.edits(current) {
+        let Some(table) = edit.new.and_then(Entry::table) else { continue };
+        let steps = draft.steps_of(table.oid, &session.txn);
+        for (publication, joined) in current.publications_of(table) {
+            let reason = steps.unsendable(|operation| publication.operations.contains(&operation));
+            let reason = reason.filter(|_| edit.old.is_some() || !steps.only_copy());
+            unsendable.extend(reason.map(|reason| (current, &**table, joined, reason)));
+        }
+    }
+    let slots = if unsendable.is_empty() { Vec::new() } else { Slot::all(&session.node.gateway).await? };
+    for (catalog, table, joined, reason) in unsendable {
+        if let Some(slot) = slots.iter().find(|slot| may_read(slot, catalog, table, joined)) {
+            let (slot, table) = (&slot.name, &table.name);
+            return Err(error!(
+                OBJECT_IN_USE,
+                "replication slot \"{slot}\" would miss this transaction's changes of table \"{table}\""
+            )
+            .with_detail(reason));
+        }
+    }
+    Ok(())
+}
