@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use lg_types::{TableId, Timestamp};
+use lg_value::Type;
 use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, Column, Table};
@@ -35,6 +36,18 @@ pub struct Shape {
     pub key: Vec<usize>,
 }
 
+/// Whether keys that are equal, as 1.5 and 1.50 are, also have the same text.
+pub fn has_one_spelling(columns: &[Column], key: &[usize]) -> bool {
+    fn is_plain(ty: &Type) -> bool {
+        use Type::{Array, Float4, Float8, Interval, Jsonb, Numeric, Padded};
+        match ty {
+            Array(element) => is_plain(element),
+            _ => !matches!(ty, Float4 | Float8 | Interval | Jsonb | Numeric(None) | Padded),
+        }
+    }
+    key.iter().all(|&at| is_plain(&columns[at].ty))
+}
+
 impl Column {
     /// With only what a reader can notice. Shapes that 0.6.0 saved lack the precision, and whether it is generated.
     pub fn in_shape(&self) -> Column {
@@ -57,6 +70,11 @@ impl Column {
 }
 
 impl Table {
+    /// Whether it keeps its changes for feeds, and not only for publications.
+    pub fn has_feeds(&self) -> bool {
+        self.feed.as_ref().is_some_and(|feed| !feed.is_implied)
+    }
+
     pub fn shape(&self, catalog: &Catalog) -> Shape {
         let shown = |(position, column): (usize, &Column)| Column {
             hidden: column.hidden && !self.key.contains(&position),

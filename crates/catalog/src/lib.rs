@@ -35,7 +35,7 @@ pub use comment::{Comments, Subject};
 pub use definition::{Definition, Part, Read, name_list, type_sql};
 pub use entry::{Entry, Sequence, View};
 pub use extension::{Available, Extension};
-pub use feed::{Feed, Shape};
+pub use feed::{Feed, Shape, has_one_spelling};
 pub use foreign_key::{ForeignKey, KeyAction, KeyRules, Timing};
 pub use index::{Index, IndexKey, IndexKind, Indexed, PatternClass};
 pub use lg_value::{Collation, Letters};

@@ -77,6 +77,11 @@ impl Table {
         self.publications.values().any(|own| *own == Joined::default())
     }
 
+    /// Whether subscribers need more of a deleted row than its encoded key, which has lost its spelling.
+    pub fn publishes_deleted_rows(&self) -> bool {
+        !self.publications.is_empty() && !crate::has_one_spelling(&self.columns, &self.key)
+    }
+
     /// Whether it has a key that subscribers get. They compute generated columns for themselves.
     pub fn has_replica_identity(&self) -> bool {
         self.primary_key.is_some() && self.key.iter().all(|&at| self.columns[at].generated.is_none())

@@ -17,7 +17,7 @@ pub struct UniqueIndex {
 
 #[derive(Default)]
 pub(crate) struct Remarks {
-    /// The buffered row that a key's last deletion has replaced.
+    /// The row that a key's last deletion has replaced, if that was buffered or readers need it.
     pub transient: HashMap<(TableId, Key), Row>,
     /// Keys that may have been deleted before they were inserted.
     pub refilled: HashSet<(TableId, Key)>,
@@ -38,10 +38,15 @@ struct Freed {
 impl Session {
     /// Call before deleting a row of a table that has a feed.
     pub fn note_deletion(&mut self, table: TableId, key: &Key) -> Result<()> {
+        match self.txn.tables.get(&table).and_then(|own| own.writes.get(key)).cloned() {
+            Some(Some(row)) => self.note_deleted_row(table, key, row),
+            _ => Ok(()),
+        }
+    }
+
+    /// Its deletion will carry it.
+    pub fn note_deleted_row(&mut self, table: TableId, key: &Key, row: Row) -> Result<()> {
         let txn = &mut self.txn;
-        let Some(Some(row)) = txn.tables.get(&table).and_then(|own| own.writes.get(key)).cloned() else {
-            return Ok(());
-        };
         txn.grow(key.len() + row.0.len())?;
         let before = txn.remarks.get_or_insert_default().transient.insert((table, key.clone()), row);
         txn.undo.iter_mut().for_each(|undo| undo.push(Undo::Transient(table, key.clone(), before.clone())));

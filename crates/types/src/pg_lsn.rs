@@ -11,7 +11,8 @@ pub struct PgLsn(pub Timestamp);
 
 impl fmt::Display for PgLsn {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:X}/{:X}", self.0.0 >> 32, self.0.0 as u32)
+        // SQL has positions as text, which must compare as they do.
+        write!(f, "{:08X}/{:08X}", self.0.0 >> 32, self.0.0 as u32)
     }
 }
 

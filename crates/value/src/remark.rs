@@ -8,7 +8,7 @@ use crate::Row;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
 pub enum Remark {
-    /// The write deletes this row, which its own transaction had written.
+    /// The write deletes this row, which its own transaction had written, or whose key can be spelt in several ways.
     Transient = 0xff,
     /// The row has a unique value that another row had during its transaction.
     TakesValue = 0xfe,

@@ -158,6 +158,7 @@ impl Steps<'_> {
                     .any(|own| !own.has_replica_identity() && has_written(self.txn, own.id)),
             is_copy: old.is_some() && has_moved && !self.has_move(Mover::Truncation),
             has_earlier_writes: has_moved && self.moves().any(|own| own.leaves_writes == Some(true)),
+            ends_feeds: old.is_some_and(Table::has_feeds) && !new.has_feeds(),
             dropped: dropped.collect(),
         }
     }

@@ -108,7 +108,7 @@ impl Executor<'_> {
                 "CLOSE CURSOR ALL"
             }
             Command::Notify { channel, payload } => {
-                self.session.notify(channel, payload).map(|()| "NOTIFY")?
+                self.session.notify(crate::notify::channel_named(channel), payload).map(|()| "NOTIFY")?
             }
             Command::Listen(channel) => self.session.listen(channel).map(|()| "LISTEN")?,
             Command::Unlisten(channel) => {

@@ -52,6 +52,8 @@ impl Feed {
     pub fn resume(node: &Arc<Node>, catalog: &Catalog, Cursor { tables, snapshot }: Cursor) -> Result<Feed> {
         if tables.len() > MAX_TABLES {
             return Err(error!(LIMIT_EXCEEDED, "a feed may have at most {MAX_TABLES} tables"));
+        } else if tables.iter().any(|place| followed(catalog, place.oid).is_ok_and(|own| !own.has_feeds())) {
+            return Err(shape_is_gone());
         }
         let tables =
             tables.into_iter().map(|place| Follower::resume(node, catalog, place)).collect::<Result<_>>()?;
@@ -123,7 +125,10 @@ impl Feed {
             && lines.text.len() < PAGE_BYTES * if next.time() == *last_sent { 2 } else { 1 }
         {
             *last_sent = next.time();
-            if let Some((old, _)) = next.pass_marker(&self.node).await? {
+            if let Some((old, note)) = next.pass_marker(&self.node).await? {
+                if note.ends_feeds {
+                    return Err(shape_is_gone());
+                }
                 lines.new_shape(&old.envelope, &next.envelope, *last_sent);
             } else if let Some(change) = next.pop(&self.node).await? {
                 lines.change(&next.envelope, change, *last_sent, self.shows_transient)?;

@@ -18,6 +18,8 @@ pub struct Note {
     pub is_copy: bool,
     /// The old storage has writes of this transaction, which have the old shape.
     pub has_earlier_writes: bool,
+    /// Its `keep_changes` was reset, so only slots may go on.
+    pub ends_feeds: bool,
     /// By position, the columns that were dropped after writes.
     pub dropped: Vec<(usize, Column)>,
 }

@@ -65,6 +65,11 @@ impl Pending {
     }
 }
 
+/// A statement's name for a channel is cut, as in PostgreSQL.
+pub fn channel_named(name: &str) -> &str {
+    &name[..name.floor_char_boundary(MAX_NAME_BYTES)]
+}
+
 /// Returns once `peer` counts as down. That may be a brief mistake, so never at once.
 async fn is_gone(node: &Node, peer: NodeId) {
     tokio::time::sleep(Duration::from_secs(2)).await;
@@ -104,7 +109,7 @@ impl Session {
     pub fn listen(&mut self, channel: &str) -> Result<()> {
         self.node.check_finalized(Listeners::SINCE, "LISTEN")?;
         let channels = &mut self.transaction.pending.queued().channels;
-        channels.insert(channel.into(), true);
+        channels.insert(channel_named(channel).into(), true);
         if channels.len() + self.listener.as_ref().map_or(0, |own| own.count_channels()) > MAX_CHANNELS {
             return Err(error!(LIMIT_EXCEEDED, "a session may listen to at most {MAX_CHANNELS} channels"));
         }
@@ -119,7 +124,7 @@ impl Session {
         }
         let queued = self.transaction.pending.queued();
         match channel {
-            Some(channel) => drop(queued.channels.insert(channel.into(), false)),
+            Some(channel) => drop(queued.channels.insert(channel_named(channel).into(), false)),
             None => (queued.leaves_all, queued.channels) = (true, Default::default()),
         }
     }

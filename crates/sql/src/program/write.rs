@@ -278,6 +278,7 @@ impl Writing {
             matches!(&action, Action::Insert(conflict) if !matches!(conflict, Conflict::Update(_)));
         if !generated.is_empty()
             || !only_inserts && !stored.table.publications.is_empty() && !stored.table.has_replica_identity()
+            || matches!(action, Action::Delete { .. }) && stored.table.publishes_deleted_rows()
             || triggers.is_some()
             || stored.table.on_commit != Default::default()
             || own.into_iter().chain(self.checks()).chain(&returning).any(is_unfit)

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use lg_catalog::{Catalog, Operation, Publication, Table};
+use lg_catalog::{Catalog, Operation, Publication, Table, has_one_spelling};
 use lg_rows::{Position, RowChange};
 use lg_types::{Result, Timestamp, error, shrunk};
 use lg_value::{Remark, Value, key};
@@ -172,11 +172,16 @@ impl Source {
 
     /// `None` if there is nothing to send.
     fn kind_of(&self, change: &RowChange, has_identity: bool) -> Option<Kind> {
+        let shape = &self.follower.envelope.shape;
         let may_update = has_identity && self.sends(&[Operation::Update]);
         Some(match (Remark::of(&change.row), change.row.is_some(), change.had_row != Some(false)) {
             (Some(Remark::Transient), _, false) => Kind::Transient,
-            // The client keeps the row, as it was last written.
-            (Some(Remark::Transient), _, true) if may_update && !self.sends(&[Operation::Delete]) => {
+            // The client keeps the row, as it was last written. With other keys, every deletion has its row.
+            (Some(Remark::Transient), _, true)
+                if may_update
+                    && !self.sends(&[Operation::Delete])
+                    && has_one_spelling(&shape.columns, &shape.key) =>
+            {
                 Kind::Taker
             }
             (Some(Remark::Transient), _, true) | (_, false, true) => Kind::Delete,
@@ -261,7 +266,7 @@ impl Source {
             self.describe(node, sink, transaction);
             let (shape, told) = (&self.follower.envelope.shape, self.told.as_deref().unwrap_or_default());
             let mut values = Vec::new();
-            match Remark::row(change.row.clone()).filter(|_| operation != Operation::Delete) {
+            match Remark::row(change.row.clone()) {
                 Some(row) => values = row.decode()?,
                 None => {
                     values.resize(shape.columns.len(), Value::Null);
@@ -272,8 +277,9 @@ impl Source {
                 }
             }
             let values = told.iter().map(|(at, column)| {
-                Some((values.get(*at).unwrap_or(&column.missing), &column.ty))
-                    .filter(|(value, _)| !value.is_null())
+                Some((values.get(*at).unwrap_or(&column.missing), &column.ty)).filter(|(value, _)| {
+                    !value.is_null() && (operation != Operation::Delete || shape.key.contains(at))
+                })
             });
             let (is_binary, context) = (sink.is_binary, &sink.context);
             let write = |(value, ty): (&Value, _), out: &mut _| match is_binary {

@@ -3,11 +3,11 @@
 use lg_catalog::{Operation, Publication, Table};
 use lg_txn::UniqueIndex;
 use lg_types::{Key, Result, error};
-use lg_value::Remark;
+use lg_value::{Remark, Row};
 
 use super::Edit;
 use crate::driver::Executor;
-use crate::program::Modify;
+use crate::program::{Modify, Stored};
 
 /// The index at `position`, if a subscriber must get its values in order.
 pub(super) fn published_unique(table: &Table, position: usize) -> Option<UniqueIndex> {
@@ -17,7 +17,7 @@ pub(super) fn published_unique(table: &Table, position: usize) -> Option<UniqueI
 }
 
 impl Modify {
-    /// Whether a published unique value may pass from row to row. Only a buffered write can say so.
+    /// Whether a published unique value may pass from row to row, or a key with a spelling of its own may go. Only a buffered write can say so.
     pub(super) fn may_move_published_values(&self) -> bool {
         let table = &self.writing.stored.table;
         let is_set = |column: &usize| {
@@ -25,6 +25,11 @@ impl Modify {
                 || table.columns[*column].generated.is_some()
                 || self.writing.triggers.as_ref().is_some_and(|own| own.may_change_rows())
         };
+        if table.publishes_deleted_rows()
+            && (self.merge.is_some() || self.set.is_none() || table.key.iter().any(is_set))
+        {
+            return true;
+        }
         self.writing.indexes.iter().enumerate().any(|(position, index)| {
             published_unique(table, position).is_some()
                 && (self.merge.is_some()
@@ -39,6 +44,17 @@ impl Executor<'_> {
             true => self.session.txn.note_deletion(table.id, key),
             false => Ok(()),
         }
+    }
+
+    pub(super) fn note_deleted_rows(&mut self, stored: &Stored, edits: &[Edit]) -> Result<()> {
+        for Edit { old, new } in edits.iter().take_while(|_| stored.table.publishes_deleted_rows()) {
+            if let Some((key, row)) = old
+                && new.as_ref().is_none_or(|new| stored.layout.key_of(new) != *key)
+            {
+                self.session.txn.note_deleted_row(stored.table.id, key, Row::encode(row))?;
+            }
+        }
+        Ok(())
     }
 
     /// Whether some publication would get wrong a deletion and an insert of one key that come as an update.

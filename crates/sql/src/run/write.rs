@@ -183,6 +183,7 @@ impl Executor<'_> {
         let (stored, mut moves, mut in_place) = (&writing.stored, Moves::default(), Vec::new());
         if !stored.table.publications.is_empty() {
             self.check_replica_identity(&stored.table, edits)?;
+            self.note_deleted_rows(stored, edits)?;
         }
         for (position, Edit { old, new }) in edits.iter().enumerate() {
             let old = old.as_ref().map(|(key, _)| key);
