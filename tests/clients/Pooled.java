@@ -27,6 +27,9 @@ public class Pooled {
             Thread.sleep(10_000);
             fails("55P03", () -> new Lease(pool, impatient, table, 7, "it's"));
             write(held);
+            try (Connection inAutocommit = pool.getConnection()) {
+                fails("25P01", () -> held.use(inAutocommit));
+            }
             if (held.lost().isDone()) throw new AssertionError("a renewed lease was lost");
         }
         try (Lease held = new Lease(pool, impatient, table, 7, "it's")) {

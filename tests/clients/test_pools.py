@@ -123,6 +123,17 @@ def test_the_python_library(pool, url, db, table):
         assert not any(held.lost.is_set() for held in turns)
 
 
+@pytest.mark.parametrize("pool", [psycopg_pool, sqlalchemy_pool])
+def test_use_needs_a_transaction(pool, url, table):
+    with pool(url) as borrow, Lease(borrow, table, KEY, **TERMS) as held, borrow() as lent:
+        db = lent.cursor().connection
+        db.autocommit = True
+        assert state_of(held.use, lent) == "25P01"
+        with db.transaction():
+            held.use(lent)
+            db.execute(f"UPDATE {table} SET n = 1 WHERE {ROW}")
+
+
 def test_a_lease_is_renewed_past_its_term(url, db, table):
     with psycopg_pool(url) as borrow, Lease(borrow, table, KEY, **TERMS) as held:
         assert not held.lost.wait(TERMS["ttl"] + 1)

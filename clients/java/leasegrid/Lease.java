@@ -64,8 +64,9 @@ public final class Lease implements AutoCloseable {
         return lost.copy();
     }
 
-    /** Puts the connection's transaction under the lease, or throws 55L01. */
+    /** Puts the connection's transaction under the lease, or throws 55L01. In autocommit, it throws 25P01. */
     public void use(Connection connection) throws SQLException {
+        if (connection.getAutoCommit()) throw new SQLException("use protects only a transaction, so turn autocommit off", "25P01");
         call(connection, "lease_use", "?", token);
     }
 

@@ -52,8 +52,14 @@ class Lease:
             threading.Thread(target=work, name=f"lease {self.token}", daemon=True).start()
 
     def use(self, connection: Any) -> None:
-        """Puts the connection's transaction under the lease, or raises 55L01."""
-        with contextlib.closing(connection.cursor()) as cursor:
+        """Puts the connection's transaction under the lease, or raises 55L01. Without a transaction, it raises 25P01."""
+        cursor = connection.cursor()
+        if isinstance(cursor, psycopg.AsyncCursor):
+            raise TypeError("use needs a connection that is not asynchronous")
+        with contextlib.closing(cursor):
+            own = cursor.connection  # Not a pool's proxy.
+            if own.autocommit and own.info.transaction_status == psycopg.pq.TransactionStatus.IDLE:
+                raise psycopg.errors.NoActiveSqlTransaction("use protects only a transaction, so open one first")
             cursor.execute(f"SELECT lease_use({self._name_sql}, %s)", (*self._name, self.token))
 
     def release(self) -> None:
