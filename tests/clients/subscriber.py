@@ -60,8 +60,9 @@ def await_copy(source, copy, name):
         return one(copy, "SELECT pg_read_file(current_setting('data_directory') || '/../log')")
 
     def has_all():
-        # A lost connection only costs time.
+        # Without `disable_on_error`, a lost connection only costs time.
         assert not re.search("conflict detected|duplicate key", log()), log()[-3000:]
+        assert one(copy, "SELECT subenabled FROM pg_subscription WHERE subname = %s", name), log()[-3000:]
         is_copied = one(copy, "SELECT NOT EXISTS (SELECT FROM pg_subscription_rel WHERE srsubstate <> 'r')")
         return is_copied and confirmed(source, name) >= position(goal)
 
@@ -71,9 +72,9 @@ def await_copy(source, copy, name):
 class Stream:
     """A replication connection that reads a slot."""
 
-    def __init__(self, url, slot, publication, start="0/0"):
+    def __init__(self, url, slot, publication, start="0/0", names_columns=False):
         self.db, self.tables, self.reached = psycopg.connect(url, replication="database", autocommit=True), {}, 0
-        self.pg, self.slot = self.db.pgconn, slot
+        self.pg, self.slot, self.columns, self.names_columns = self.db.pgconn, slot, {}, names_columns
         self.pg.nonblocking = 0
         options = f"proto_version '1', publication_names '{publication}'"
         self.check(self.pg.exec_(f"START_REPLICATION SLOT {slot} LOGICAL {start} ({options})".encode()))
@@ -129,17 +130,27 @@ class Stream:
             if tag == "B":
                 transactions.append([])
             elif tag == "R":
-                self.tables[body[:4]] = body[4:].split(b"\0")[1].decode()
+                self.note_relation(body)
             elif tag != "C":
                 transactions[-1].append(self.in_words(tag, body))
                 self.positions.append(at)
         return transactions
 
+    def note_relation(self, body):
+        _, name, rest = body[4:].split(b"\0", 2)
+        columns, rest = [], rest[3:]
+        while rest:
+            column, rest = rest[1:].split(b"\0", 1)
+            columns, rest = [*columns, column.decode()], rest[8:]
+        self.tables[body[:4]], self.columns[body[:4]] = name.decode(), columns
+
     def in_words(self, tag, body):
         if tag == "T":
             return " ".join(["T", *(self.tables[body[at : at + 4]] for at in range(5, len(body), 4))])
         words, rest = [tag, self.tables[body[:4]]], body[7:]
-        while rest:
+        for column in self.columns[body[:4]]:
             end = 1 if rest[:1] == b"n" else 5 + int.from_bytes(rest[1:5])
-            words, rest = [*words, "-" if end == 1 else rest[5:end].decode()], rest[end:]
+            value = "-" if end == 1 else rest[5:end].decode()
+            words, rest = [*words, f"{column}={value}" if self.names_columns else value], rest[end:]
+        assert not rest
         return " ".join(words)

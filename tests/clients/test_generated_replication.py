@@ -19,7 +19,7 @@ def test_a_subscriber_repeats_transactions(environment):
         source, counts = connect(cluster.urls[0]), Counter()
         source.execute(f"{TABLES}; CREATE PUBLICATION p FOR ALL TABLES")
         copy.execute(TABLES)
-        with source, subscription(copy, cluster.urls[1:2], "s", "p", "WITH (copy_data = false)"):
+        with source, subscription(copy, cluster.urls[1:2], "s", "p", "WITH (copy_data = false, disable_on_error)"):
             for seed in seeds(3):
                 rng = random.Random(seed)
                 source.execute("TRUNCATE t, u")

@@ -8,7 +8,7 @@ use crate::load::find_among;
 use crate::{Session, Unsaved};
 
 /// What a transaction had written to one table at some time. The default is its start.
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 pub struct WritesSoFar {
     buffered: Unsaved,
     loads: usize,

@@ -98,12 +98,12 @@ impl Transaction {
     /// Afterwards its writes are only fit to be sent.
     pub(crate) fn add_remarks(&mut self) -> Result<()> {
         let Some(remarks) = self.remarks.take() else { return Ok(()) };
-        for (table, key) in remarks.refilled {
-            if let Some(own) = self.tables.get_mut(&table)
-                && let Some(Some(row)) = own.writes.get(&key)
+        for (table, key) in &remarks.refilled {
+            if let Some(own) = self.tables.get_mut(table)
+                && let Some(Some(row)) = own.writes.get(key)
             {
                 let row = Remark::Refills.on(row);
-                own.writes.insert(key, Some(row));
+                own.writes.insert(key.clone(), Some(row));
             }
         }
         for (index, freed) in &remarks.freed {
@@ -125,6 +125,11 @@ impl Transaction {
         }
         for ((table, key), row) in remarks.transient {
             if let Some(own) = self.tables.get_mut(&table).filter(|own| own.writes.get(&key) == Some(&None)) {
+                let row = if remarks.refilled.contains(&(table, key.clone())) {
+                    Remark::Refills.on(&row)
+                } else {
+                    row
+                };
                 own.writes.insert(key, Some(Remark::Transient.on(&row)));
             }
         }

@@ -5,7 +5,7 @@ use lg_types::{Key, KeyRange};
 use lg_value::Row;
 
 /// `None` deletes. A clone shares them, whatever their number, and does not show later ones.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 pub struct Unsaved {
     /// Most transactions have no other, and so need no tree. One of the two is always empty.
     lone: Option<(Key, Option<Row>)>,

@@ -30,8 +30,15 @@ impl Remark {
 
     /// The row that a write has, even if it deletes that.
     pub fn row(written: Option<Row>) -> Option<Row> {
-        let start = usize::from(Remark::of(&written).is_some());
-        written.map(|row| Row(row.0.slice(start..)))
+        match Remark::of(&written) {
+            Some(_) => Remark::row(Remark::behind(&written)),
+            None => written,
+        }
+    }
+
+    /// What follows the first remark. A transient row may have a second, [`Remark::Refills`].
+    pub fn behind(written: &Option<Row>) -> Option<Row> {
+        written.as_ref().map(|row| Row(row.0.slice(1..)))
     }
 
     /// What a write leaves at its key.

@@ -223,7 +223,6 @@ impl Editor<'_> {
         for sequence in self.sequences_of(table, Some(position)) {
             self.catalog.remove(sequence.oid);
         }
-        self.note_dropped_column(table, position);
         hide_column(table, position);
         if table.key.contains(&position) {
             self.drop_primary_key(table).await?;

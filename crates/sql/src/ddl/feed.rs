@@ -51,14 +51,14 @@ pub(super) fn mark_new_shapes(session: &mut Session, draft: &mut Draft) -> Resul
         };
         let (steps, shape) = (draft.steps_of(new.oid, &session.txn), new.shape(&current));
         let is_published = !new.publications.is_empty();
-        let note = if is_published { steps.note(old.map(|own| &**own), new) } else { Note::default() };
+        let note = if is_published { steps.note(new, &shape) } else { Note::default() };
         let (now, oldest_kept) = (session.node.host.clock.now(), session.node.host.ago(retention));
         let mut feed = Feed { retention, is_implied, since: new.version, past: Vec::new() };
         let before = match old.map(|old| (old.shape(&base), old)) {
-            // A table that left its publications to be copied, and has joined again, begins afresh.
+            // A table that was copied while it kept no changes begins afresh.
             Some((before, old))
                 if let Some(earlier) = &old.feed
-                    && (!earlier.is_implied || old.id == new.id || steps.lead_to(new.id)) =>
+                    && (new.materialized.is_some() || old.id == new.id || steps.lead_to(new.id)) =>
             {
                 feed.past.extend(earlier.past.iter().skip_while(|(_, ended)| *ended < oldest_kept).cloned());
                 Some(before)
@@ -70,6 +70,11 @@ pub(super) fn mark_new_shapes(session: &mut Session, draft: &mut Draft) -> Resul
             _ => (note != Note::default())
                 .then(|| Shape { since: new.version.wrapping_sub(1), ..shape.clone() }),
         };
+        if let Some(old) =
+            old.filter(|old| old.feed.is_some() && before.as_ref().is_none_or(|own| own.storage != old.id))
+        {
+            session.txn.write(old.id, Key::default(), None)?;
+        }
         match before {
             Some(before) if note == Note::default() && before == (Shape { since: before.since, ..shape }) => {
                 feed.since = before.since

@@ -685,6 +685,7 @@ impl<'a> Editor<'a> {
 
     /// Makes the edits so far visible to the transaction's statements.
     fn publish(&mut self) {
+        self.note_new_shapes();
         // A draft that others can pass must not have the version of one of theirs.
         self.catalog.version += u64::from(!self.is_private);
         if let Some((draft, base)) = self.session.transaction.draft.as_mut().zip(self.base.clone()) {

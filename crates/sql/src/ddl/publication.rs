@@ -110,10 +110,15 @@ impl Editor<'_> {
     }
 
     async fn replace_publication(&mut self, publication: Publication) -> Result<()> {
+        let old = self.catalog.entry(publication.oid).and_then(Entry::publication);
+        let is_changed = old.is_some_and(|old| **old != publication);
         // No write may come between the slots' last old change and the commit.
         for name in &self.members(&publication) {
             let table = self.lease_table(name).await?;
             self.put_table(&table);
+            if is_changed {
+                self.note_republished(&table);
+            }
         }
         self.catalog.put(publication);
         Ok(())

@@ -1,6 +1,7 @@
 //! What a transaction does to a table that keeps its changes, where the definition at its commit does not show that.
 
-use lg_catalog::{Column, Oid, Operation, Table};
+use lg_catalog::{Catalog, Entry, Oid, Operation, Shape, Table};
+use lg_txn::WritesSoFar;
 use lg_types::TableId;
 
 use super::{Draft, Editor};
@@ -8,16 +9,19 @@ use crate::feed::Note;
 
 pub struct Step {
     table: Oid,
-    /// The table's, before the step.
-    storage: TableId,
     action: Action,
 }
 
 enum Action {
-    /// With `is_saved_shape`, all writes to the storage that it leaves have the shape from before the transaction.
-    Move { to: TableId, by: Mover, is_saved_shape: bool },
-    /// It follows writes.
-    DropColumn(usize, Box<Column>),
+    /// The table leaves this shape, in whose storage it has these writes.
+    Reshape(Box<Shape>, WritesSoFar),
+    Move {
+        from: TableId,
+        to: TableId,
+        by: Mover,
+    },
+    /// One of its publications gets another name, or other operations.
+    Republish,
     /// From an archive, by commits that no slot can send as one.
     Restore,
 }
@@ -34,25 +38,47 @@ pub(super) enum Mover {
 impl Editor<'_> {
     fn note_step(&mut self, table: &Table, action: Action) {
         if let Some(draft) = self.session.transaction.draft.as_mut() {
-            draft.steps.push(Step { table: table.oid, storage: table.id, action });
+            draft.steps.push(Step { table: table.oid, action });
         }
+    }
+
+    fn note_reshape(&mut self, table: &Table, shape: Shape) {
+        self.note_step(table, Action::Reshape(shape.into(), self.session.txn.writes_so_far(table.id)));
+    }
+
+    /// Call before its edits become the draft's.
+    pub(super) fn note_new_shapes(&mut self) {
+        let Some(draft) = &self.session.transaction.draft else { return };
+        let (before, after, mut left) = (draft.current.clone(), &self.catalog, Vec::new());
+        for edit in before.edits(after) {
+            if let [Some(old), Some(new)] = [edit.old, edit.new].map(|own| own.and_then(Entry::table))
+                && !old.publications.is_empty()
+                && old.id == new.id
+                && let steps = draft.steps_of(old.oid, &self.session.txn)
+                && (steps.has_written(old.id) || steps.lead_to(old.id))
+                && let shape = old.shape(&before)
+                && shape != (Shape { since: shape.since, ..new.shape(after) })
+            {
+                left.push((old.clone(), shape));
+            }
+        }
+        left.into_iter().for_each(|(table, shape)| self.note_reshape(&table, shape));
     }
 
     pub(super) fn note_move(&mut self, old: &Table, new: &Table, by: Mover) {
-        let Some(base) = self.base.as_ref().filter(|_| new.feed.is_some()) else { return };
-        let saved = base.entry(old.oid).and_then(|own| own.table()).map(|own| own.shape(base));
-        let is_saved_shape = saved.is_some_and(|saved| {
-            let shape = old.shape(&self.catalog);
-            saved.storage == shape.storage && saved.columns == shape.columns
-        });
-        self.note_step(old, Action::Move { to: new.id, by, is_saved_shape });
+        if new.feed.is_some() {
+            // This statement may have changed its columns already.
+            let written = self.before.entry(old.oid).and_then(Entry::table).filter(|own| own.id == old.id);
+            self.note_reshape(
+                old,
+                written.map_or_else(|| old.shape(&self.catalog), |own| own.shape(&self.before)),
+            );
+            self.note_step(old, Action::Move { from: old.id, to: new.id, by });
+        }
     }
 
-    /// Call while it still has its name.
-    pub(super) fn note_dropped_column(&mut self, table: &Table, position: usize) {
-        if table.feed.is_some() && has_written(&self.session.txn, table.id) {
-            self.note_step(table, Action::DropColumn(position, table.columns[position].in_shape().into()));
-        }
+    pub(super) fn note_republished(&mut self, table: &Table) {
+        self.note_step(table, Action::Republish);
     }
 
     pub(super) fn note_restored(&mut self, table: &Table) {
@@ -60,67 +86,115 @@ impl Editor<'_> {
     }
 }
 
-fn has_written(txn: &lg_txn::Session, storage: TableId) -> bool {
-    !txn.writes_so_far(storage).is_empty()
-}
-
 /// The steps of one table, in order.
 pub struct Steps<'a> {
-    all: Vec<&'a Step>,
+    /// As it was before the transaction.
+    old: Option<&'a Table>,
+    all: Vec<&'a Action>,
     txn: &'a lg_txn::Session,
-}
-
-struct Move {
-    by: Mover,
-    to: TableId,
-    /// The storage that it leaves has writes, and if so, whether a slot can read them.
-    leaves_writes: Option<bool>,
 }
 
 impl Draft {
     pub fn steps_of<'a>(&'a self, table: Oid, txn: &'a lg_txn::Session) -> Steps<'a> {
-        Steps { all: self.steps.iter().filter(|own| own.table == table).collect(), txn }
+        let all = self.steps.iter().filter(|own| own.table == table).map(|own| &own.action).collect();
+        Steps { old: self.base.entry(table).and_then(Entry::table).map(|own| &**own), all, txn }
     }
 }
 
 impl Steps<'_> {
-    fn moves(&self) -> impl DoubleEndedIterator<Item = Move> {
-        self.all.iter().filter_map(|step| {
-            let Action::Move { to, by, is_saved_shape } = step.action else { return None };
-            Some(Move {
-                by,
-                to,
-                leaves_writes: has_written(self.txn, step.storage).then_some(is_saved_shape),
-            })
+    fn has_written(&self, storage: TableId) -> bool {
+        !self.txn.writes_so_far(storage).is_empty()
+    }
+
+    /// Each with the storage that it leaves, and that which it enters.
+    fn moves(&self) -> impl DoubleEndedIterator<Item = (Mover, [TableId; 2])> {
+        self.all.iter().filter_map(|own| match **own {
+            Action::Move { from, to, by } => Some((by, [from, to])),
+            _ => None,
         })
     }
 
-    fn has_move(&self, by: Mover) -> bool {
-        self.moves().any(|own| own.by == by)
+    fn has_move(&self, mover: Mover) -> bool {
+        self.moves().any(|(by, _)| by == mover)
     }
 
     /// If so, that storage has kept its changes from the start.
     pub(super) fn lead_to(&self, storage: TableId) -> bool {
-        self.moves().next_back().is_some_and(|last| last.to == storage)
+        self.moves().next_back().is_some_and(|(_, [_, to])| to == storage)
     }
 
-    /// Whether the transaction has written to the table, which began with `storage`, or has truncated it.
-    pub fn change_rows(&self, storage: TableId) -> bool {
-        self.has_move(Mover::Truncation)
-            || self.moves().map(|own| own.to).chain([storage]).any(|id| has_written(self.txn, id))
+    pub fn republish(&self) -> bool {
+        self.all.iter().any(|own| matches!(own, Action::Republish))
+    }
+
+    /// Whether the transaction has written to the table, or has truncated it.
+    pub fn change_rows(&self) -> bool {
+        let mut storage = self.old.map(|own| own.id).into_iter().chain(self.moves().map(|(_, [_, to])| to));
+        self.has_move(Mover::Truncation) || storage.any(|id| self.has_written(id))
+    }
+
+    /// The one shape in which all writes to `storage` can be sent: that of the last, with any column that earlier ones had.
+    /// `present` is the shape that it has now, if it is still in use.
+    fn shape_of_writes(&self, storage: TableId, present: Option<Shape>) -> Option<Shape> {
+        let (writes, mut earlier, mut last) = (self.txn.writes_so_far(storage), Vec::new(), present);
+        for action in &self.all {
+            match action {
+                Action::Reshape(shape, then) if shape.storage == storage && *then == writes => {
+                    last = Some(Shape::clone(shape));
+                    break;
+                }
+                // A truncation or a copy needs only the table's name.
+                Action::Reshape(shape, then) if shape.storage == storage => {
+                    earlier.push((shape, if then.is_empty() { &[] } else { &shape.columns[..] }))
+                }
+                _ => {}
+            }
+        }
+        let mut last = last?;
+        for (shape, columns) in earlier.into_iter().rev() {
+            if (&shape.schema, &shape.name) != (&last.schema, &last.name) {
+                return None;
+            }
+            for (at, column) in columns.iter().enumerate().filter(|(_, own)| !own.hidden) {
+                if !last.columns[at].hidden && last.columns[at].name != column.name {
+                    return None;
+                } else if last.columns.iter().all(|own| own.name != column.name) {
+                    last.columns[at] = column.clone();
+                }
+            }
+        }
+        Some(last)
+    }
+
+    /// For the storage that the table had before the transaction, if it has left writes there.
+    fn shape_of_earlier_writes(&self) -> Option<Shape> {
+        let storage = self.old?.id;
+        self.shape_of_writes(storage, None)
+            .filter(|_| self.has_written(storage) && self.moves().next().is_some())
     }
 
     /// What a slot that sends only these operations would get wrong, if anything.
-    pub fn unsendable(&self, sends: impl Fn(Operation) -> bool) -> Option<&'static str> {
-        let is_unread = |own: Move| own.leaves_writes == Some(false);
-        if self.all.iter().any(|own| matches!(own.action, Action::Restore)) {
+    pub fn unsendable(
+        &self,
+        catalog: &Catalog,
+        new: &Table,
+        sends: impl Fn(Operation) -> bool,
+    ) -> Option<&'static str> {
+        let leaves_writes = |(_, [from, _]): (Mover, [TableId; 2])| {
+            self.has_written(from) && self.shape_of_earlier_writes().is_none_or(|own| own.storage != from)
+        };
+        if self.all.is_empty() {
+            None
+        } else if self.all.iter().any(|own| matches!(own, Action::Restore)) {
             sends(Operation::Insert)
                 .then_some("Rows from an archive are not sent. Drop the slot, and copy again afterwards.")
+        } else if self.shape_of_writes(new.id, Some(new.shape(catalog))).is_none() {
+            Some("They were made both before and after a change of name. Commit in between.")
         } else if self.has_move(Mover::Truncation) {
-            let mut truncated = self.moves().rev().skip_while(|own| own.by != Mover::Truncation);
-            (!sends(Operation::Truncate) && truncated.any(is_unread))
+            let mut truncated = self.moves().rev().skip_while(|(by, _)| *by != Mover::Truncation);
+            (!sends(Operation::Truncate) && truncated.any(leaves_writes))
                 .then_some("A publication sends no truncations. Commit the earlier changes first.")
-        } else if sends(Operation::Truncate) && sends(Operation::Insert) {
+        } else if self.old.is_none() || sends(Operation::Truncate) && sends(Operation::Insert) {
             None
         } else if self.has_move(Mover::Writes) {
             Some(
@@ -128,38 +202,22 @@ impl Steps<'_> {
             )
         } else {
             self.moves()
-                .any(is_unread)
+                .any(leaves_writes)
                 .then_some("A publication cannot send a copy. Commit the earlier changes first.")
         }
     }
 
-    /// A new table's rows are then simply inserts.
-    pub fn only_copy(&self) -> bool {
-        self.all
-            .iter()
-            .all(|own| !matches!(own.action, Action::Restore | Action::Move { by: Mover::Truncation, .. }))
-    }
-
-    /// `old` is the table before the transaction.
-    pub(super) fn note(&self, old: Option<&Table>, new: &Table) -> Note {
-        let dropped = self.all.iter().filter_map(|step| match &step.action {
-            Action::DropColumn(position, column) if step.storage == new.id => {
-                Some((*position, (**column).clone()))
-            }
-            _ => None,
-        });
-        let has_moved = self.lead_to(new.id);
+    /// `present` is the shape of `new`.
+    pub(super) fn note(&self, new: &Table, present: &Shape) -> Note {
+        let (old, has_moved) = (self.old, self.lead_to(new.id));
+        let is_unchecked = |own: &Table| !own.has_replica_identity() && self.has_written(own.id);
         Note {
             is_filled_ahead: old.is_none() && has_moved && self.has_move(Mover::Fill),
-            joins: new.is_joining()
-                && old
-                    .into_iter()
-                    .chain([new])
-                    .any(|own| !own.has_replica_identity() && has_written(self.txn, own.id)),
+            joins: new.is_joining() && old.into_iter().chain([new]).any(is_unchecked),
             is_copy: old.is_some() && has_moved && !self.has_move(Mover::Truncation),
-            has_earlier_writes: has_moved && self.moves().any(|own| own.leaves_writes == Some(true)),
             ends_feeds: old.is_some_and(Table::has_feeds) && !new.has_feeds(),
-            dropped: dropped.collect(),
+            earlier: self.shape_of_earlier_writes().filter(|_| has_moved),
+            shape: self.shape_of_writes(new.id, Some(present.clone())).filter(|own| own != present),
         }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! It travels as the row that the marker deletes, which all other readers pass over.
 
-use lg_catalog::Column;
+use lg_catalog::Shape;
 use lg_types::{Error, Result};
 use lg_value::{Remark, Row, Value};
 use serde::{Deserialize, Serialize};
@@ -16,12 +16,12 @@ pub struct Note {
     pub joins: bool,
     /// Its new storage began with the rows of the old, and was not truncated.
     pub is_copy: bool,
-    /// The old storage has writes of this transaction, which have the old shape.
-    pub has_earlier_writes: bool,
     /// Its `keep_changes` was reset, so only slots may go on.
     pub ends_feeds: bool,
-    /// By position, the columns that were dropped after writes.
-    pub dropped: Vec<(usize, Column)>,
+    /// The shape of the transaction's writes to the old storage, if there are any.
+    pub earlier: Option<Shape>,
+    /// The shape of its other changes, if the table has left that since.
+    pub shape: Option<Shape>,
 }
 
 impl Note {

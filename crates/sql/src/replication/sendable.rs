@@ -1,6 +1,6 @@
 //! A slot never skips, so a commit that one could not send is refused.
 
-use lg_catalog::Entry;
+use lg_catalog::{Entry, Joined};
 use lg_types::{Result, error};
 
 use super::leaving::{endings, may_read};
@@ -12,16 +12,18 @@ use crate::store::Slot;
 pub async fn check_can_be_sent(session: &mut Session, draft: &Draft) -> Result<()> {
     let (base, current, mut unsendable) = (&*draft.base, &*draft.current, Vec::new());
     for (table, joined) in endings(base, current) {
-        if draft.steps_of(table.oid, &session.txn).change_rows(table.id) {
+        if draft.steps_of(table.oid, &session.txn).change_rows() {
             unsendable.push((base, table, joined, "Commit them before the table leaves its publication."));
         }
     }
-    for edit in base.edits(current) {
-        let Some(table) = edit.new.and_then(Entry::table) else { continue };
+    for table in base.edits(current).filter_map(|edit| edit.new.and_then(Entry::table)) {
         let steps = draft.steps_of(table.oid, &session.txn);
         for (publication, joined) in current.publications_of(table) {
-            let reason = steps.unsendable(|operation| publication.operations.contains(&operation));
-            let reason = reason.filter(|_| edit.old.is_some() || !steps.only_copy());
+            // It may have been changed back.
+            let reason = match joined != Joined::default() && steps.republish() && steps.change_rows() {
+                true => Some("Commit them apart from the change to its publication."),
+                false => steps.unsendable(current, table, |own| publication.operations.contains(&own)),
+            };
             unsendable.extend(reason.map(|reason| (current, &**table, joined, reason)));
         }
     }

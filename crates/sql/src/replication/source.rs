@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use lg_catalog::{Catalog, Operation, Publication, Table, has_one_spelling};
+use lg_catalog::{Catalog, Operation, Publication, Shape, Table, has_one_spelling};
 use lg_rows::{Position, RowChange};
 use lg_types::{Result, Timestamp, error, shrunk};
 use lg_value::{Remark, Value, key};
@@ -105,16 +105,19 @@ impl Source {
     ) -> Result<Option<bool>> {
         let joined = self.publications.iter().filter(|(_, from)| *from <= at);
         self.operations = joined.flat_map(|(own, _)| &own.operations).copied().collect();
-        if !std::mem::take(&mut self.note).dropped.is_empty() {
+        if std::mem::take(&mut self.note).shape.is_some() {
             self.told = None;
         }
         let Some((old, note)) = self.follower.pass_marker(node).await? else { return Ok(None) };
         let has_moved = old.envelope.shape.storage != self.follower.envelope.shape.storage;
         // A copy is sent as a truncation and all rows, or not at all.
         let sends_copy = note.is_copy && self.sends(&[Operation::Truncate, Operation::Insert]);
-        if note.has_earlier_writes && has_moved && !sends_copy {
-            let (operations, note) = (self.operations.clone(), Note { joins: note.joins, ..Note::default() });
-            let mut earlier = Source { operations, note, told: self.told.take(), ..Source::of(old) };
+        if note.earlier.is_some() && has_moved && !sends_copy {
+            let (operations, note) = (
+                self.operations.clone(),
+                Note { joins: note.joins, shape: note.earlier.clone(), ..Note::default() },
+            );
+            let mut earlier = Source { operations, note, ..Source::of(old) };
             earlier.follower.look_ahead(node, at).await?;
             earlier.send(node, sink, transaction, [at, at]).await?;
         }
@@ -126,15 +129,13 @@ impl Source {
         self.follower.look_ahead(node, until).await.map(|()| Some(is_truncated))
     }
 
+    fn shape(&self) -> &Shape {
+        self.note.shape.as_ref().unwrap_or(&self.follower.envelope.shape)
+    }
+
     /// Subscribers compute generated columns for themselves.
     fn columns(&self, node: &Node) -> Vec<(usize, lg_catalog::Column)> {
-        let (catalog, mut all) =
-            (node.store.known().catalog.clone(), self.follower.envelope.shape.columns.clone());
-        for (at, dropped) in self.note.dropped.iter().rev() {
-            if all.iter().all(|own| own.name != dropped.name) {
-                all[*at] = dropped.clone();
-            }
-        }
+        let catalog = node.store.known().catalog.clone();
         let present = catalog.entry(self.follower.oid).and_then(|own| own.table());
         // The present columns stand in for what older shapes do not say.
         let is_sent = |(at, own): &(usize, lg_catalog::Column)| {
@@ -143,13 +144,12 @@ impl Source {
                 && own.generated.is_none()
                 && now.is_none_or(|now| !now.is_row_id() && now.generated.is_none())
         };
-        all.into_iter().enumerate().filter(is_sent).collect()
+        self.shape().columns.iter().cloned().enumerate().filter(is_sent).collect()
     }
 
     fn has_identity(&self, node: &Node) -> bool {
-        let has_key = |sent: &[(usize, _)]| {
-            self.follower.envelope.shape.key.iter().all(|key| sent.iter().any(|(at, _)| at == key))
-        };
+        let has_key =
+            |sent: &[(usize, _)]| self.shape().key.iter().all(|key| sent.iter().any(|(at, _)| at == key));
         self.told.as_deref().map_or_else(|| has_key(&self.columns(node)), has_key)
     }
 
@@ -159,7 +159,7 @@ impl Source {
             return;
         }
         let (has_identity, told) = (self.has_identity(node), self.columns(node));
-        let (oid, shape) = (self.follower.oid, &self.follower.envelope.shape);
+        let (oid, shape) = (self.follower.oid, self.shape());
         let columns = told.iter().map(|(at, own)| Column {
             name: &own.name,
             is_key: has_identity && shape.key.contains(at),
@@ -172,10 +172,18 @@ impl Source {
 
     /// `None` if there is nothing to send.
     fn kind_of(&self, change: &RowChange, has_identity: bool) -> Option<Kind> {
-        let shape = &self.follower.envelope.shape;
+        let shape = self.shape();
         let may_update = has_identity && self.sends(&[Operation::Update]);
         Some(match (Remark::of(&change.row), change.row.is_some(), change.had_row != Some(false)) {
             (Some(Remark::Transient), _, false) => Kind::Transient,
+            (Some(Remark::Transient), ..)
+                if Remark::of(&Remark::behind(&change.row)) == Some(Remark::Refills) =>
+            {
+                match may_update && self.sends(&[Operation::Insert]) && !self.sends(&[Operation::Delete]) {
+                    true => Kind::Taker,
+                    false => Kind::Transient,
+                }
+            }
             // The client keeps the row, as it was last written. With other keys, every deletion has its row.
             (Some(Remark::Transient), _, true)
                 if may_update
@@ -205,7 +213,9 @@ impl Source {
         let has_identity = self.has_identity(node);
         while let Some(change) = next(&mut self.follower, node, [at, until]).await? {
             let Some(kind) = self.kind_of(&change, has_identity) else { continue };
-            if matches!(kind, Kind::Delete | Kind::Refill) {
+            if kind == Kind::Delete
+                || matches!(kind, Kind::Refill | Kind::Transient) && change.had_row != Some(false)
+            {
                 self.write(node, sink, transaction, &change, &[Change::Delete])?;
                 sink.send_if_full().await?;
             }
@@ -254,7 +264,7 @@ impl Source {
             return Err(error!(
                 NOT_IN_PREREQUISITE_STATE,
                 "table \"{}\" had no replica identity when a row of it was changed",
-                self.follower.envelope.shape.name
+                self.shape().name
             )
             .with_detail("Drop the slot, and copy again."));
         }
@@ -264,7 +274,7 @@ impl Source {
                 continue;
             }
             self.describe(node, sink, transaction);
-            let (shape, told) = (&self.follower.envelope.shape, self.told.as_deref().unwrap_or_default());
+            let (shape, told) = (self.shape(), self.told.as_deref().unwrap_or_default());
             let mut values = Vec::new();
             match Remark::row(change.row.clone()) {
                 Some(row) => values = row.decode()?,
