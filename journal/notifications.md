@@ -23,6 +23,11 @@ the sender's node may die between the two, and nobody would know.
 | The sender dies, is declared down, or does not know its outcome | The stream ends without one, and the listeners of those channels are disconnected |
 | A listed node has started again | It does not know the time on the list, refuses, and is struck off |
 
+## The order of a commit
+
+It joins the list, does all else that can wait, and announces last. A joining node waits for the gate in a session that no search for deadlocks sees, so whoever holds the gate must wait for no other transaction.
+A cancel, a timeout or the client's leaving ends any of those steps. Only the final request cannot be ended.
+
 ## Choices
 
 | Question | Chosen | Instead of |

@@ -38,6 +38,20 @@ PostgreSQL 16 and later ask a publisher for `(pg_get_publication_tables(VARIADIC
 
 Debezium resumes inside a transaction by the position of its last change. With the commit's time on every change, it would skip the rest of a transaction after a restart. So changes count up from about a second before their commit.
 
+## Migrations
+
+A table has one marker for each commit, and the catalog knows only its shapes before and after. That lost whatever happened in between.
+
+| Option | Why not |
+|---|---|
+| Refuse every transaction that both writes to a published table and defines it | Migration tools run each migration as one transaction |
+| Save a shape with each write | Every writer pays |
+| Make a published table's copies ordinary writes | They would be limited to 1 GiB |
+| **The draft lists its steps, and the marker carries a note of them** | Chosen. What no note can express is refused by one check at the commit |
+
+The note is the row that the marker deletes, which other readers pass over, so it needs no new format. It says whether new storage is a copy, and in which shapes the old and the new storage were written.
+A new table gets a marker too, if its rows were saved ahead of the commit. A restore from an archive fills its tables by many commits, which a reader cannot merge, so it is refused.
+
 ## A table that leaves
 
 Its shapes and changes go with its entry, and a stream knows only the present publications. At first the client got a warning, which is still a loss.

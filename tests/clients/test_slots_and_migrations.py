@@ -50,7 +50,11 @@ MIGRATIONS = [
     ("insert", "DELETE FROM t; INSERT INTO t VALUES (1, 'b', 0)", AS_POSTGRESQL),
     ("insert, delete", "DELETE FROM t; INSERT INTO t VALUES (1, 'b', 0); DELETE FROM t", AS_POSTGRESQL),
     ("update, delete", "DELETE FROM t; INSERT INTO t VALUES (1, 'b', 0)", AS_POSTGRESQL),
-    ("insert", "SAVEPOINT s; DELETE FROM t; INSERT INTO t VALUES (1); ROLLBACK TO s; UPDATE t SET n = 1", AS_POSTGRESQL),
+    (
+        "insert",
+        "SAVEPOINT s; DELETE FROM t; INSERT INTO t VALUES (1); ROLLBACK TO s; UPDATE t SET n = 1",
+        AS_POSTGRESQL,
+    ),
     ("insert, update", "UPDATE t SET n = 1; DELETE FROM t", AS_POSTGRESQL),
     (EVERYTHING, "TRUNCATE t; DROP TABLE t", REFUSED),
     (EVERYTHING, f"{COPY}; {INSERT}; ALTER PUBLICATION p DROP TABLE t", REFUSED),
