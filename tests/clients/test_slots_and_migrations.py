@@ -28,7 +28,7 @@ MIGRATIONS = [
     ("insert", f"{NEW}; ALTER TABLE u ADD PRIMARY KEY (id); ALTER TABLE u ALTER id TYPE bigint", AS_POSTGRESQL),
     ("insert", f"{NEW}; TRUNCATE u", REFUSED),
     (EVERYTHING, f"{INSERT}; ALTER TABLE t DROP v", AS_POSTGRESQL),
-    (EVERYTHING, f"ALTER TABLE t DROP v; {INSERT.replace(", 'b'", '')}", AS_POSTGRESQL),
+    (EVERYTHING, "ALTER TABLE t DROP v; INSERT INTO t VALUES (2, 0)", AS_POSTGRESQL),
     (EVERYTHING, f"{INSERT}; SAVEPOINT s; ALTER TABLE t DROP v; ROLLBACK TO s; ALTER TABLE t ADD w int", AS_POSTGRESQL),
     (
         EVERYTHING,
@@ -146,7 +146,8 @@ def apply(copy, changes):
 @pytest.mark.parametrize("environment", [{}, {"LEASEGRID_TEST_SHRINK": "1"}], ids=["usual", "shrunk"])
 def test_generated_migrations(environment, postgres):
     definitions = ";".join(
-        f"CREATE TABLE t{n} (id int PRIMARY KEY, v int, n int); CREATE PUBLICATION p{n} FOR TABLE t{n} WITH (publish = '{own}')"
+        f"CREATE TABLE t{n} (id int PRIMARY KEY, v int, n int);"
+        f"CREATE PUBLICATION p{n} FOR TABLE t{n} WITH (publish = '{own}')"
         for n, own in enumerate(LISTS)
     )
     publications, counts, copies = ",".join(f"p{n}" for n in range(len(LISTS))), Counter(), ({}, {})

@@ -52,7 +52,7 @@ class Lease:
             threading.Thread(target=work, name=f"lease {self.token}", daemon=True).start()
 
     def use(self, connection: Any) -> None:
-        """Puts the connection's transaction under the lease, or raises 55L01. Without a transaction, it raises 25P01."""
+        """Puts the connection's transaction under the lease, or raises 55L01. Without one, it raises 25P01."""
         cursor = connection.cursor()
         if isinstance(cursor, psycopg.AsyncCursor):
             raise TypeError("use needs a connection that is not asynchronous")

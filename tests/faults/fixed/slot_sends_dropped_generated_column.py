@@ -2,14 +2,11 @@
 
 import os
 import sys
-from pathlib import Path
 
 import psycopg
 from lib import verdict
 from shared import shared_cluster
-
-sys.path.insert(0, str(Path(__file__).parents[2] / "clients"))
-from subscriber import Stream
+from slots import changes
 
 with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.connect(c.url(1), autocommit=True) as db:
     db.execute("CREATE TABLE t (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (2 * id) STORED)")
@@ -18,6 +15,5 @@ with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.conn
     db.execute("INSERT INTO t VALUES (1)")
     if not os.environ.get("CONTROL"):
         db.execute("ALTER TABLE t DROP twice")
-    with Stream(c.url(1), "s", "p") as stream:
-        got = stream.read(db)
-sys.exit(verdict("only the key", got, got == [["I t 1"]]))
+    got = changes(c.url(1), db)
+sys.exit(verdict("only the key", got, got == [("I", "t", {"id": "1"})]))

@@ -3,7 +3,7 @@
 use lg_catalog::{Catalog, Oid, Table};
 use lg_rows::{Position, RowChange, changes_are_gone};
 use lg_txn::ChangeReader;
-use lg_types::{Error, KeyRange, Result, Timestamp, error};
+use lg_types::{Error, Key, KeyRange, Result, Timestamp, error};
 
 use super::copied::Copied;
 use super::cursor::Place;
@@ -44,7 +44,11 @@ impl Follower {
         let envelope =
             Envelope::new(database.map_or("", |own| own.name()), oid, shape.ok_or_else(shape_is_gone)?);
         let copied = Copied::resume(node, storage, moved_at, &position);
-        let position = if copied.is_some() { Position { at: moved_at, ..position } } else { position };
+        let position = match copied {
+            // A new table's marker is in this very storage.
+            Some(_) => Position { at: moved_at, key: position.key.max(Key::default().next()) },
+            None => position,
+        };
         let reader =
             node.gateway.changes(&node.engine.storage, storage, KeyRange::default(), position).with_remarks();
         Ok(Follower { oid, envelope, moved_at, copied, reader })
