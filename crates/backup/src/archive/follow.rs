@@ -57,16 +57,15 @@ pub async fn follow(
                 Err(cause) if state_of(&cause) == Some(SqlState::SNAPSHOT_TOO_OLD) => {
                     let is_stopped = super::tokens::is_stopped(backups, &last).await.unwrap_or(false);
                     ensure!(!is_stopped, "the cluster no longer keeps changes for this archive");
-                    eprintln!(
-                        "No moment between {} and the next backup can be restored: {cause:#}",
-                        last.until
-                    );
-                    // Another command may have begun a new chain already.
-                    let other = async { backups.rounds().await.ok()?.last().await.ok()? };
-                    let other = other.await.filter(|other| other.began > last.began);
-                    start(&mut source, location, retention, other)
-                        .await
-                        .inspect(|_| ticks.reset_immediately())
+                    go_on_or_start(&mut source, backups, retention, &last).await.inspect(|round| {
+                        if round.began > last.began {
+                            eprintln!(
+                                "No moment between {} and the next backup can be restored: {cause:#}",
+                                last.until
+                            );
+                        }
+                        ticks.reset_immediately()
+                    })
                 }
                 outcome => outcome,
             };
@@ -108,6 +107,17 @@ pub async fn follow(
         ended = backing_up => ended,
         ended = folding => ended,
     }
+}
+
+/// Once the cluster has no changes that follow `last`. A new chain would end the one that another command keeps going.
+async fn go_on_or_start(
+    source: &mut Source,
+    backups: &Backups,
+    retention: Duration,
+    last: &Round,
+) -> Result<Round> {
+    let later = backups.rounds().await?.last_if_sound().await?.filter(|other| other.until.at > last.until.at);
+    start(source, &backups.archive.location, retention, later).await
 }
 
 async fn start(

@@ -15,7 +15,7 @@ use crate::manifest::Run;
 use crate::memtable::Memtable;
 use crate::{Rows, Storage};
 
-/// Every flush logs the whole list, so past this the oldest go before their time.
+/// Every checkpoint logs the whole list, so past this the oldest go before their time, unless an archive may need them.
 const MAX_PIECES: usize = 256;
 const JOINED_AT_ONCE: usize = 16;
 
@@ -143,8 +143,11 @@ impl Rows {
         let mut times = Vec::from_iter(history.pieces.iter().map(|piece| piece.newest));
         times.sort_unstable();
         let oldest_kept = self.storage.host.ago(history.retention);
-        let expired =
-            times.partition_point(|&at| at < oldest_kept).max(times.len().saturating_sub(MAX_PIECES));
+        let count_before = |time| times.partition_point(|&at| at < time);
+        let archive = self.storage.host.timeline().archive.as_ref().map(|note| note.retention);
+        let unneeded =
+            archive.map_or(times.len(), |retention| count_before(self.storage.host.ago(retention)));
+        let expired = count_before(oldest_kept).max(times.len().saturating_sub(MAX_PIECES).min(unneeded));
         match times[..expired].last() {
             Some(&until) if until < oldest_kept => Some(Tidying::Forget(until, Cutoff::Expired)),
             Some(&until) => Some(Tidying::Forget(until, Cutoff::TooMany)),

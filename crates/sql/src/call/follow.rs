@@ -1,6 +1,7 @@
 //! What `leasegrid archive follow` calls: one round of changes at a time, of the catalog and of all that it names.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use lg_archive::{Backup, Cluster, CopyChanges, Follow, Job, Mark, Round, check_on_nodes};
@@ -119,7 +120,9 @@ async fn start(
     mut last: Option<Round>,
     reached: Timestamp,
 ) -> Result<Round> {
+    let mut was_shorter = false;
     let turn_on = |old: Option<Archiving>| {
+        was_shorter = old.as_ref().is_some_and(|old| old.retention < retention);
         last.take_if(|_| !old.as_ref().is_some_and(|old| old.has_passed(reached)));
         let (archived, noted) = (node.host.clock.now(), Default::default());
         let state = old.unwrap_or(Archiving { archive: archive.clone(), retention, archived, noted });
@@ -129,7 +132,12 @@ async fn start(
         Ok(Some(Archiving { retention, ..state }))
     };
     Archiving::update(&node.gateway, turn_on).await?;
-    retention::apply(node, CATALOG_PATIENCE, |_| true).await?;
+    // Later storage keeps its changes already, and may need to for longer.
+    let archived = last
+        .as_ref()
+        .map(|last| BTreeSet::from_iter(last.storage.values().flatten().chain([&TableId::CATALOG])));
+    let is_wanted = |id: &TableId| was_shorter || archived.as_ref().is_none_or(|all| all.contains(id));
+    retention::apply(node, CATALOG_PATIENCE, is_wanted).await?;
     if let Some(last) = last {
         return Ok(last);
     }
@@ -167,7 +175,7 @@ async fn note_entry(
     Ok(own)
 }
 
-async fn next(node: &Node, cluster: Cluster, job: Job, last: Round) -> Result<Round> {
+async fn next(node: &Arc<Node>, cluster: Cluster, job: Job, last: Round) -> Result<Round> {
     let (gateway, stores, archive) = (&node.gateway, cluster.storage.clone(), last.archive.clone());
     let own = |state: Option<Archiving>| state.filter(|state| state.archive == archive).ok_or_else(stopped);
     let location = job.way.location.to_string();
@@ -193,12 +201,14 @@ async fn next(node: &Node, cluster: Cluster, job: Job, last: Round) -> Result<Ro
 
     let entries = sections(Section::Entries, Section::Counters);
     let mut edits = gateway.changes(&stores, TableId::CATALOG, entries, Position::after(after.at));
+    let mut named = BTreeSet::new();
     while edits.peek(until.at).await?.is_some()
         && let Some(RowChange { position, row, .. }) = edits.pop()
     {
         for id in note_entry(node, &mut storage, position.key, row).await? {
             // New storage is filled before the catalog names it.
             starts.entry(id).or_insert(Timestamp::MIN);
+            named.insert(id);
         }
     }
     let range = |id| {
@@ -223,5 +233,10 @@ async fn next(node: &Node, cluster: Cluster, job: Job, last: Round) -> Result<Ro
         noted: old.noted.split_off(&round.until.at),
         ..old
     };
-    Archiving::update(gateway, |state| Ok(Some(confirm(own(state)?)))).await.map(|()| round)
+    Archiving::update(gateway, |state| Ok(Some(confirm(own(state)?)))).await?;
+    // Another command's round may end earlier.
+    if round.until.at >= until.at && !named.is_empty() {
+        retention::after_archiving(node, named, retention);
+    }
+    Ok(round)
 }

@@ -15,7 +15,7 @@ use crate::server::Node;
 use crate::store::Archiving;
 
 const TOLD_AT_ONCE: usize = 32;
-/// A feed can read a copy's rows only once that has committed, which then sets their real time.
+/// A feed or an archive can read new storage only once that has committed, which then sets the real time.
 const UNTIL_COMMIT: Duration = Duration::from_secs(365 * 24 * 3600);
 
 async fn for_archive(node: &Node) -> Result<Option<Duration>> {
@@ -96,14 +96,11 @@ impl Editor<'_> {
     pub(super) async fn keep_changes_from_start(&mut self, id: TableId, table: Option<&Table>) -> Result<()> {
         let node = &self.session.node;
         let archive = if self.is_private { None } else { for_archive(node).await? };
-        let feeds = table.and_then(|table| for_feeds(table, id)).and(Some(UNTIL_COMMIT));
-        if feeds.is_some() {
-            self.session.transaction.first_feed_storage.get_or_insert(node.host.clock.now());
+        if archive.or(table.and_then(|table| for_feeds(table, id))).is_none() {
+            return Ok(());
         }
-        match feeds.max(archive) {
-            None => Ok(()),
-            retention => node.gateway.keep_changes(id, retention, true).await,
-        }
+        self.session.transaction.first_feed_storage.get_or_insert(node.host.clock.now());
+        node.gateway.keep_changes(id, Some(UNTIL_COMMIT), true).await
     }
 }
 
@@ -125,12 +122,18 @@ pub(super) async fn before_commit(
                 check_kept_from_start(node, id).await?;
             }
             let Some(retention) = retention else { continue };
-            let before = before.get(&id).copied().flatten();
-            if let Some(made) = first_feed_storage.filter(|_| untold.remove(&id)) {
+            let mut retention = retention.max(before.get(&id).copied().flatten().unwrap_or_default());
+            if let Some(archive) = archive {
+                // The archive takes new storage from its first write on, and may not have done so yet.
+                retention = retention.max(archive + age_of_start(node, id).await);
+            }
+            match first_feed_storage.filter(|_| untold.remove(&id)) {
                 // Rows that were saved ahead have aged since.
-                tell(node, id, Some(retention + node.host.age(made))).await?;
-            } else {
-                tell_again(node, old, id, before.max(Some(retention))).await?;
+                Some(made) => {
+                    let feeds = entry.table().and_then(|table| for_feeds(table, id));
+                    tell(node, id, feeds.map(|own| own + node.host.age(made)).max(Some(retention))).await?
+                }
+                None => tell_again(node, old, id, Some(retention)).await?,
             }
         }
     }
@@ -155,6 +158,32 @@ async fn first_change(node: &Node, id: TableId, until: Timestamp) -> Result<Opti
     Ok(reader.peek(until.max(start.at)).await?.map(|change| change.position.at))
 }
 
+/// That of the storage's very first change, if it still has that.
+async fn age_of_start(node: &Node, id: TableId) -> Duration {
+    let first = first_change(node, id, node.host.clock.now()).await;
+    first.ok().flatten().map_or(Duration::ZERO, |at| node.host.age(at))
+}
+
+/// Call once the archive has passed the commits that named this storage. It takes back what [`before_commit`] has added.
+pub fn after_archiving(node: &Arc<Node>, named: BTreeSet<TableId>, archive: Duration) {
+    let node = node.clone();
+    tokio::spawn(async move {
+        let mut longer = BTreeSet::new();
+        for id in named {
+            longer.extend((age_of_start(&node, id).await > archive / 4).then_some(id));
+        }
+        if !longer.is_empty() {
+            reset(&node, longer).await;
+        }
+    });
+}
+
+async fn reset(node: &Node, ids: BTreeSet<TableId>) {
+    if let Err(error) = apply(node, Wait::Forever, |id| ids.contains(id)).await {
+        tracing::warn!(%error, "a table may go on keeping its changes");
+    }
+}
+
 async fn check_kept_from_start(node: &Node, id: TableId) -> Result<()> {
     match first_change(node, id, Timestamp::MIN).await {
         Err(gone) if gone.detail.as_deref() == Some(Cutoff::Start.detail()) => Err(error!(
@@ -171,14 +200,10 @@ pub(super) fn after_commit(node: &Arc<Node>, Draft { base, current, unused, .. }
     let kept = |entry: Option<&Entry>| Some(entry?.table()?.feed.as_ref()?.retention);
     let shortened =
         base.edits(current).filter(|edit| kept(edit.new) < kept(edit.old)).flat_map(|edit| edit.new);
-    let reset = Vec::from_iter(shortened.flat_map(|entry| retentions(current, entry, None).into_keys()));
-    if !reset.is_empty() {
+    let ids = BTreeSet::from_iter(shortened.flat_map(|entry| retentions(current, entry, None).into_keys()));
+    if !ids.is_empty() {
         let node = node.clone();
-        tokio::spawn(async move {
-            if let Err(error) = apply(&node, Wait::Forever, |id| reset.contains(id)).await {
-                tracing::warn!(%error, "a table may go on keeping its changes");
-            }
-        });
+        tokio::spawn(async move { reset(&node, ids).await });
     }
     let feeds = current.tables().take_while(|_| !unused.is_empty()).filter_map(|table| table.feed.as_ref());
     let past = BTreeSet::from_iter(feeds.flat_map(|feed| &feed.past).map(|(shape, _)| shape.storage));

@@ -123,6 +123,9 @@ pub async fn flush_until_change(node: &Node, slot: &Arc<Slot>) -> Change {
             readers::keep_for_move(slot).await;
         } else if let Some(Change::Merge(all)) = &change {
             readers::hear_of_young(node, all, flushed_at).await;
+        } else if change.is_some() && flushed_at.elapsed() < SNAPSHOT_TERM {
+            // A split or a forfeit that fails ends as a move does.
+            readers::hear_of_young(node, std::slice::from_ref(slot), flushed_at).await;
         }
         if (!flush_due || change.is_some() && !failed)
             && let Err(error) = freeze_snapshots(slot, false).await
