@@ -12,7 +12,10 @@ mod import;
 mod infinity;
 mod interim;
 mod load;
+mod locale;
 mod manifest;
+mod members;
+pub mod old_views;
 mod reader;
 mod references;
 mod restore;
@@ -21,6 +24,7 @@ mod snapshot;
 mod source;
 mod standby;
 mod tokens;
+pub mod zoned;
 
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -31,6 +35,7 @@ use lg_value::Type;
 
 pub use backup::backup;
 pub use import::{Dialect, Import};
+pub use members::members_with_powers;
 pub use restore::restore;
 pub use source::Source;
 pub use tokens::Tokens;

@@ -132,7 +132,7 @@ impl Manifest {
             }
         }
         for statement in all.into_iter().filter(|_| self.version <= 3) {
-            if let Some(view) = lg_syntax::view_of_version_3(statement) {
+            if let Some(view) = lg_syntax::view_of_version(3, statement) {
                 *statement = view;
             }
         }

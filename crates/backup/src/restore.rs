@@ -8,11 +8,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail};
-use lg_catalog::{DATABASE, Letters};
+use lg_catalog::DATABASE;
 use lg_client::{Client, Url};
 use lg_reflect::Script;
 use lg_syntax::ast::{Command, Define, Name, RelationKind, TableChange};
-use lg_types::Timestamp;
+use lg_types::{SqlState, Timestamp};
 use lg_value::quote_identifier;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -23,7 +23,16 @@ use crate::manifest::Manifest;
 use crate::rights::Rights;
 use crate::source::Source;
 use crate::tokens::{self, ADVICE, OR_TRUST_DATES, Tokens};
-use crate::{Summary, cluster_id, definitions, generated, standby};
+use crate::{Summary, cluster_id, definitions, generated, locale, members, standby};
+
+/// A function or an operator that is missing or ambiguous, one that an index may not call, and a wrong type.
+const UNREADABLE: [SqlState; 5] = [
+    SqlState::UNDEFINED_FUNCTION,
+    SqlState(*b"42725"),
+    SqlState(*b"42P17"),
+    SqlState::FEATURE_NOT_SUPPORTED,
+    SqlState(*b"42804"),
+];
 
 /// Checks the backup in `dir`, and loads it into a cluster that has none of its relations.
 /// Roles that the cluster already has stay as they are.
@@ -123,12 +132,15 @@ async fn prepare(
     // A new role keeps others from the catalog, so all that appears after it is this restore's.
     run_each(&mut client, new_roles.map(|(_, create)| create)).await?;
     let others = objects(&mut client).await?;
-    let old_letters = Some(first_letters(&present)).filter(|&own| own != first_letters(script));
+    let old_letters =
+        Some(locale::letters(&present, DATABASE)).filter(|&own| own != locale::letters(script, DATABASE));
     if old_letters.is_some() {
-        let change = Script::letters(DATABASE, first_letters(script));
+        let change = Script::letters(DATABASE, locale::letters(script, DATABASE));
         run_each(&mut client, [&change]).await.context(lg_archive::OTHER_LOCALE)?;
     }
-    run_each(&mut client, script.before_rows.iter().chain(rights.with_roles).chain(&marks)).await?;
+    let making = locale::each_by_own_letters(script);
+    make_each(&mut client, &making).await?;
+    run_each(&mut client, rights.with_roles.into_iter().chain(&marks)).await?;
     let made = &objects(&mut client).await? - &others;
     for (earlier, _) in present.roles.iter().filter(|(name, _)| name.starts_with(&stem)) {
         client.run(&format!("DROP ROLE {}", quote_identifier(earlier))).await?;
@@ -139,11 +151,6 @@ async fn prepare(
     }
     let ending = rights.after_rows.into_iter().cloned().collect();
     Ok((client, Interim { role: owner, tables: marks.len(), made, old_letters }, ending))
-}
-
-fn first_letters(script: &Script) -> Letters {
-    let is_unicode = script.before_rows.contains(&Script::letters(DATABASE, Letters::Unicode));
-    if is_unicode { Letters::Unicode } else { Letters::Ascii }
 }
 
 /// Those of the first database.
@@ -171,7 +178,7 @@ pub(crate) fn definition(statement: &str) -> Option<Define> {
     if let Ok(Command::Define(define)) = lg_syntax::parse(statement) { Some(*define) } else { None }
 }
 
-fn name_sql(name: &Name) -> String {
+pub(crate) fn name_sql(name: &Name) -> String {
     Vec::from_iter(name.qualifier.iter().chain([&name.name]).map(|part| quote_identifier(part))).join(".")
 }
 
@@ -221,6 +228,22 @@ async fn run_each(client: &mut Client, statements: impl IntoIterator<Item = &Str
     Ok(())
 }
 
+/// 0.6.0 let a change of functions or types break an index, which must not cost its table's rows.
+async fn make_each(client: &mut Client, statements: &[String]) -> Result<()> {
+    for statement in statements {
+        if !matches!(definition(statement), Some(Define::CreateIndex(_))) {
+            run_each(client, [statement]).await?;
+        } else if let Err(cause) = client.run(&format!("SAVEPOINT own; {statement}; RELEASE own")).await {
+            if !UNREADABLE.contains(&cause.state) {
+                return Err(cause).with_context(|| format!("cannot run {statement}"));
+            }
+            eprintln!("This index could not be read, and was left out: {statement}: {cause}");
+            client.run("ROLLBACK TO own; RELEASE own").await?;
+        }
+    }
+    Ok(())
+}
+
 /// Returns how many rows were left out. Just before it commits, it notes that with its transaction's id.
 async fn fill(
     mut client: Client,
@@ -240,6 +263,7 @@ async fn fill(
     {
         eprintln!("This definition could not be read, and fails until you replace it: {statement}");
     }
+    members::show(&mut client).await?;
     *last_commit = Some((client.run("SELECT pg_current_xact_id()").await?.only_row()?.get(0)?, left_out));
     Ok(client.run("COMMIT").await.map(|_| left_out)?)
 }

@@ -172,7 +172,7 @@ impl<Plans: Default + Send + Sync + 'static> Store<Plans> {
     /// The catalog of a cluster that has stored none yet.
     fn first(&self) -> Result<Catalog> {
         let (mut first, letters) =
-            (Catalog::initial(), Letters::usual_at(self.gateway.host.active_version()));
+            (Catalog::initial(), Letters::usual_at(self.gateway.host.finalized_version()));
         first.put(first.with_letters(first.database(DATABASE)?, letters)?);
         Ok(first)
     }

@@ -40,6 +40,7 @@ pub enum Edit {
     Placement(PlacementEdit),
     Timeline(Arc<Timeline>),
     ScanCeiling(Timestamp),
+    HeldBack(Option<Version>),
 }
 
 /// What [`Edit::Map`] held before version 4.
@@ -73,6 +74,8 @@ struct MapOfVersion3 {
     timeline: Arc<Timeline>,
     #[serde(skip)]
     scan_ceiling: Timestamp,
+    #[serde(skip)]
+    held_back: Option<Version>,
 }
 
 /// Brings a whole map that was encoded in an earlier `version` up to date.
@@ -179,6 +182,7 @@ impl Edit {
             Edit::Placement(edit) => map.placement.apply(edit),
             Edit::Timeline(timeline) => map.timeline = timeline.clone(),
             Edit::ScanCeiling(ceiling) => map.scan_ceiling = *ceiling,
+            Edit::HeldBack(version) => map.held_back = *version,
         }
     }
 }

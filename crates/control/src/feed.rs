@@ -270,6 +270,7 @@ impl Feed {
     }
 
     fn publish(&self, map: ClusterMap) {
+        self.host.set_finalized(map.finalized());
         if !self.activate(map.active) {
             return;
         }

@@ -263,6 +263,22 @@ impl Planner {
         }
     }
 
+    /// For a cluster that has skipped a release. Its nodes cannot write its version, but keep its meanings.
+    pub fn skip_to(&mut self, version: Version) {
+        let finalized = self.map.finalized();
+        self.activate(version);
+        if self.map.active >= ClusterMap::HELD_BACK_SINCE {
+            self.edit(Edit::HeldBack(Some(finalized)));
+        }
+    }
+
+    pub fn finalize(&mut self, version: Version) {
+        self.activate(version);
+        if self.map.held_back.is_some() {
+            self.edit(Edit::HeldBack(None));
+        }
+    }
+
     pub fn change_timeline<T>(&mut self, change: impl FnOnce(&mut Timeline) -> T) -> T {
         let mut timeline = Timeline::clone(&self.map.timeline);
         let outcome = change(&mut timeline);

@@ -49,18 +49,6 @@ pub fn may_join(release: &Release, active: Version) -> Result<(), Misfit> {
     if release.speaks(active) { Ok(()) } else { Err(Misfit::TooFarApart { oldest: release.oldest }) }
 }
 
-/// The least that a cold start must activate. A new cluster has nothing to go back to, so it takes the newest.
-pub fn first_version<'a>(
-    map: &ClusterMap,
-    own: &Release,
-    joiners: impl Iterator<Item = &'a Release>,
-) -> Version {
-    match map.nodes.is_empty() {
-        true => joiners.map(|release| release.newest).fold(own.newest, Version::min),
-        false => own.oldest,
-    }
-}
-
 /// The nodes that the cluster counts on, with their releases.
 fn members(map: &ClusterMap) -> impl Iterator<Item = (&NodeInfo, Option<&Release>)> {
     let members = map.nodes.values().filter(|node| !node.state.is_written_off());
@@ -93,7 +81,7 @@ pub fn note(map: &ClusterMap) -> Option<String> {
         let counts = counts.iter().map(|(name, count)| format!("{count} on {name}"));
         return Some(format!("the nodes run different releases: {}", list(counts)));
     }
-    let release = releases().find(|release| release.newest > map.active)?;
+    let release = releases().find(|release| release.newest > map.finalized())?;
     Some(format!(
         "every node runs {}; `finalize` turns on its version {}, after which there is no going back",
         release.name, release.newest

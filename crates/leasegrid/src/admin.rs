@@ -107,11 +107,6 @@ impl Contact {
     }
 }
 
-pub fn finalize(at: &ClusterDir) -> Result<()> {
-    let version = Contact::find(&at.dir, None)?.insist("POST", "/api/finalize", CALL_TIMEOUT)?;
-    Ok(say(format!("Version {version} is active. Releases that do not speak it can no longer join."))?)
-}
-
 /// Waits a little, since it may follow a SIGHUP at once.
 pub fn check_secrets(dir: &Path) -> Result<()> {
     let id = Identity::read(dir)?.with_context(|| format!("{} is not a node's directory", dir.display()))?.id;

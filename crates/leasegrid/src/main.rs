@@ -5,6 +5,7 @@ mod archive;
 mod backup;
 mod demo;
 mod feed;
+mod finalize;
 mod http;
 mod import;
 mod local;
@@ -131,7 +132,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Maintenance(args) => placement::maintenance(&args)?,
         Command::Balance(command) => placement::balance(&command)?,
         Command::Scrub(at) => return scrub::scrub(&at),
-        Command::Finalize(at) => admin::finalize(&at)?,
+        Command::Finalize(at) => finalize::finalize(&at)?,
         Command::AcceptLoss(args) => return loss::accept_loss(&args),
         #[cfg(target_os = "linux")]
         Command::Lab(lab) => return lab.run(),

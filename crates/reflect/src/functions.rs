@@ -207,10 +207,15 @@ fn nothing(_: &Call) -> Result<Value> {
 }
 
 /// As [`lg_bind::Scope::function`].
+pub fn function_names() -> impl Iterator<Item = &'static str> {
+    FUNCTIONS.iter().flat_map(|entry| entry.0.split(' '))
+}
+
 pub fn function(typer: &mut Typer, name: &str, args: &mut Vec<Argument>) -> Result<Option<Expr>> {
     let Some(index) = FUNCTIONS.iter().position(|entry| entry.0.split(' ').any(|own| own == name)) else {
         return Ok(None);
     };
+    lg_value::check_released("function", name)?;
     let (_, takes, returns, _) = &FUNCTIONS[index];
     let types: Vec<Type> = takes.split(' ').filter_map(Type::from_name).collect();
     let required = takes.split(' ').take_while(|word| !matches!(*word, "|" | "")).count();

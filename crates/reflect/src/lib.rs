@@ -31,7 +31,7 @@ use lg_catalog::Catalog;
 use lg_types::Result;
 use lg_value::{Context, Type, Value};
 
-pub use functions::{FIRST_ID, call, function, is_system_relation};
+pub use functions::{FIRST_ID, call, function, function_names, is_system_relation};
 pub use rights::rights_script;
 pub use script::{Script, TableColumns};
 pub use sizes::{Sizes, needs_sizes};
@@ -57,7 +57,7 @@ enum Source {
     ByRole(fn(&Catalog, &str) -> Rows),
 }
 
-fn tables() -> impl Iterator<Item = &'static Table> {
+pub fn tables() -> impl Iterator<Item = &'static Table> {
     pg_catalog::TABLES.iter().chain(absent::TABLES).chain(standard::TABLES)
 }
 

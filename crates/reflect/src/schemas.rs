@@ -103,12 +103,17 @@ pub fn in_database(catalog: &Catalog, database: lg_catalog::Oid, statements: Vec
     if database == DATABASE_OID || statements.is_empty() {
         return statements;
     }
-    let [enter, leave] = [catalog.schema_name(database), "*"]
-        .map(|name| format!("SET leasegrid.database = {}", quote_literal(name)));
-    vec![format!("{enter}; {}; {leave}", statements.join("; "))]
+    vec![Script::within(catalog.schema_name(database), &statements.join("; "))]
 }
 
 impl Script {
+    /// Has a restore's session run `statements` in this database.
+    pub fn within(database: &str, statements: &str) -> String {
+        let [enter, leave] =
+            [database, "*"].map(|name| format!("SET leasegrid.database = {}", quote_literal(name)));
+        format!("{enter}; {statements}; {leave}")
+    }
+
     /// Gives an empty database its letters. A script leaves it out for the locale `C`, which was once the only one.
     pub fn letters(database: &str, letters: lg_catalog::Letters) -> String {
         format!("ALTER DATABASE {} LC_CTYPE '{}'", quoted(database), letters.locale())

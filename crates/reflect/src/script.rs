@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lg_catalog::{
     Access, Catalog, Column, DATABASE_OID, Definition, Entry, FullName, Identity, Oid, PUBLIC, Privilege,
-    Role, SCHEMA, Sequence, Table, name_list, type_sql,
+    Role, SCHEMA, Sequence, Table, View, name_list, type_sql,
 };
 use lg_value::{Type, quote_identifier as quoted, quote_literal};
 use serde::{Deserialize, Serialize};
@@ -68,13 +68,22 @@ impl Script {
             script.sequence(catalog, sequence, identities.contains(&sequence.oid));
         }
         let (views, mut done) = (|| crate::objects::rules(catalog), BTreeSet::new());
+        let circular = circular_views(catalog);
+        for view in circular.iter().filter_map(|&oid| catalog.entry(oid)) {
+            done.insert(view.oid());
+            view.view()
+                .into_iter()
+                .for_each(|own| script.view(catalog, view, &stub(catalog, own), &own.access));
+        }
         let tables = catalog.tables().filter(|table| table.materialized.is_none());
         tables.for_each(|table| script.with_needs(catalog, table.oid, &mut done));
         catalog.routines().for_each(|routine| script.with_needs(catalog, routine.oid, &mut done));
         views().for_each(|(_, view, _)| script.with_needs(catalog, view.oid(), &mut done));
         let plain = indexes(catalog).filter(|index| index.kind != lg_catalog::IndexKind::Constraint);
         script.before_rows.extend(plain.map(|index| index.definition(catalog)));
-        script.before_rows.extend(views().filter_map(|(_, view, query)| view_again(catalog, view, query)));
+        let again =
+            views().filter(|(_, view, _)| circular.contains(&view.oid()) || may_name_later_view(view));
+        script.before_rows.extend(again.map(|(_, view, query)| view_again(catalog, view, query)));
         script.before_rows.extend(catalog.tables().filter_map(|table| expressions(catalog, table)));
         script.domain_expressions(catalog);
         script.foreign_keys(catalog);
@@ -214,28 +223,22 @@ impl Script {
     /// Makes a table, a view or a routine once, and after those of them that it needs.
     fn with_needs(&mut self, catalog: &Catalog, oid: Oid, done: &mut BTreeSet<Oid>) {
         let Some(entry) = catalog.entry(oid).filter(|_| done.insert(oid)) else { return };
-        let needed = match (entry, entry.query()) {
-            // A materialized view cannot be made again, so all that it names must come first.
-            (Entry::Table(_), Some(query)) => {
-                Vec::from_iter(query.relations().chain(query.types_and_functions()))
+        made_before(entry).into_iter().for_each(|inner| self.with_needs(catalog, inner, done));
+        match entry {
+            Entry::View(own) => self.view(catalog, entry, &own.query, &own.access),
+            Entry::Table(own) if let Some(query) = entry.query() => {
+                self.view(catalog, entry, query, &own.access)
             }
-            (_, Some(query)) => {
-                query.reads().map(|read| read.relation).chain(query.types_and_functions()).collect()
-            }
-            (Entry::Table(table), None) => table
-                .columns
-                .iter()
-                .flat_map(|own| &own.generated)
-                .flat_map(Definition::types_and_functions)
-                .collect(),
-            (Entry::Routine(routine), _) => routine.needs().collect(),
-            _ => return,
-        };
-        needed.into_iter().for_each(|inner| self.with_needs(catalog, inner, done));
-        match (entry, entry.query().zip(entry.access())) {
-            (_, Some((query, access))) => self.view(catalog, entry, query, access),
-            (Entry::Table(table), _) => self.table(catalog, table),
-            _ => entry.routine().into_iter().for_each(|routine| self.routine(catalog, routine)),
+            Entry::Table(table) => self.table(catalog, table),
+            Entry::Routine(routine) => self.routine(catalog, routine),
+            // These are made earlier, or need nothing that is made here.
+            Entry::Sequence(_)
+            | Entry::Role(_)
+            | Entry::UserType(_)
+            | Entry::Extension(_)
+            | Entry::Schema(_)
+            | Entry::Database(_)
+            | Entry::Publication(_) => {}
         }
     }
 
@@ -329,17 +332,64 @@ fn view_body(catalog: &Catalog, view: &Entry, query: &Definition) -> String {
     format!("{list}AS {}", query.sql(catalog))
 }
 
-/// A `regclass` constant may name a view that comes later, so its view is made again once all exist.
-fn view_again(catalog: &Catalog, view: &Entry, query: &Definition) -> Option<String> {
-    let has_constant =
-        view.view().is_some() && query.parts.iter().any(|part| matches!(part, lg_catalog::Part::Name(_)));
-    has_constant.then(|| {
-        format!(
-            "CREATE OR REPLACE VIEW {} {}",
-            catalog.relation_sql(&view.full_name()),
-            view_body(catalog, view, query)
-        )
-    })
+/// What must exist before it is made.
+fn made_before(entry: &Entry) -> Vec<Oid> {
+    match (entry, entry.query()) {
+        // A materialized view cannot be made again, so all that it names must come first.
+        (Entry::Table(_), Some(query)) => query.relations().chain(query.types_and_functions()).collect(),
+        (_, Some(query)) => {
+            query.reads().map(|read| read.relation).chain(query.types_and_functions()).collect()
+        }
+        (Entry::Table(table), None) => table
+            .columns
+            .iter()
+            .flat_map(|own| &own.generated)
+            .flat_map(Definition::types_and_functions)
+            .collect(),
+        _ => entry.routine().into_iter().flat_map(|own| own.needs()).collect(),
+    }
+}
+
+/// Those that need themselves, by way of a routine that takes or returns their rows.
+fn circular_views(catalog: &Catalog) -> BTreeSet<Oid> {
+    let needs_itself = |&view: &Oid| {
+        let (mut open, mut seen) = (vec![view], BTreeSet::new());
+        while let Some(next) = open.pop() {
+            open.extend(
+                catalog.entry(next).into_iter().flat_map(made_before).filter(|&oid| seen.insert(oid)),
+            );
+        }
+        seen.contains(&view)
+    };
+    let named = BTreeSet::from_iter(catalog.routines().flat_map(|own| own.needs()));
+    named
+        .into_iter()
+        .filter(|&oid| catalog.entry(oid).and_then(Entry::view).is_some())
+        .filter(needs_itself)
+        .collect()
+}
+
+/// A query with the view's columns, which stands in until all that the real one needs exists.
+fn stub(catalog: &Catalog, view: &View) -> Definition {
+    let column = |(at, (name, ty)): (usize, &(String, Type))| {
+        let collation = view.collations.get(&at).map(|own| format!(" COLLATE \"{}\"", own.name()));
+        format!("NULL::{}{} AS {}", catalog.type_sql(ty), collation.unwrap_or_default(), quoted(name))
+    };
+    Definition::text(format!(
+        "SELECT {}",
+        Vec::from_iter(view.columns.iter().enumerate().map(column)).join(", ")
+    ))
+}
+
+/// By a `regclass` constant.
+fn may_name_later_view(view: &Entry) -> bool {
+    view.view()
+        .is_some_and(|own| own.query.parts.iter().any(|part| matches!(part, lg_catalog::Part::Name(_))))
+}
+
+fn view_again(catalog: &Catalog, view: &Entry, query: &Definition) -> String {
+    let name = catalog.relation_sql(&view.full_name());
+    format!("CREATE OR REPLACE VIEW {name} {}", view_body(catalog, view, query))
 }
 
 /// A table's defaults and checks come last, since they may name any relation.

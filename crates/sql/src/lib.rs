@@ -31,6 +31,7 @@ mod syntax;
 mod system;
 mod usage;
 mod watch;
+mod zoned;
 
 pub use access::Access;
 pub use heavy::in_connection;
@@ -40,3 +41,4 @@ pub use lg_catalog_store::{Archiving, Storage};
 pub use lg_wire::Tls;
 pub use server::{Config, Inventory, Server, start};
 pub use usage::Usage;
+pub use zoned::zoned_indexes;

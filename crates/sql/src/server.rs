@@ -91,7 +91,7 @@ pub struct Node {
 impl Node {
     /// For what the nodes of a release before `version` would not understand.
     pub fn check_finalized(&self, version: lg_types::release::Version, what: &str) -> Result<()> {
-        if self.host.active_version() < version {
+        if self.host.finalized_version() < version {
             return Err(Error::unsupported(format_args!("{what}, during an upgrade,"))
                 .with_detail("leasegrid finalize turns it on."));
         }

@@ -1,12 +1,30 @@
-//! Views of 0.3.0 and before, whose text has come to mean something else. System tables have gained columns, which
+//! Views of earlier releases, whose text has come to mean something else. System tables have gained columns, which
 //! capture names, and `to_char` has come to take numbers.
 
 use std::collections::BTreeMap;
 
 use crate::ast::{self, Command, Define, Expr, Literal};
 
-/// Those that have changed since, with the columns that they had.
-const SYSTEM_TABLES: &[(&str, &str)] = &[
+/// System tables that have changed since, with the columns that they had.
+type Tables = &'static [(&'static str, &'static str)];
+
+/// It was an array, and is text in 0.6.0. This takes either, so a view may be respelt twice.
+const ARGUMENT_TYPES: &str =
+    "string_to_array(translate(btrim(proargtypes::text, '{}'), ',', ' '), ' ')::oid[] AS proargtypes";
+
+const OF_VERSION_5: Tables = &[
+    (
+        "pg_catalog.pg_proc",
+        "oid, proname, pronamespace, proowner, prolang, prokind, proretset, provolatile, pronargs, \
+         prorettype, proargtypes, prosrc, proacl",
+    ),
+    (
+        "pg_catalog.pg_trigger",
+        "oid, tgrelid, tgparentid, tgname, tgfoid, tgtype, tgenabled, tgisinternal, tgconstraint",
+    ),
+];
+
+const OF_VERSION_3: Tables = &[
     ("leasegrid.nodes", "id, state, machine, sql_addr, peer_addr, http_addr, voter, tablets"),
     (
         "leasegrid.leases",
@@ -88,27 +106,35 @@ const SYSTEM_TABLES: &[(&str, &str)] = &[
 
 /// Spells a query so that it means what it did up to version 3. `None` if it already does.
 pub fn query_of_version_3(old: &str) -> Option<String> {
-    let (mut insertions, mut text) = (Insertions::default(), old.to_owned());
+    respelt(old, 3)
+}
+
+/// Likewise up to version 5. Nothing that is stored tells such a query from a later one.
+pub fn query_of_version_5(old: &str) -> Option<String> {
+    respelt(old, 5)
+}
+
+fn respelt(old: &str, version: u8) -> Option<String> {
+    let (mut insertions, mut text) = (Insertions(BTreeMap::new(), version), old.to_owned());
     ast::Walk::walk(&crate::query(old).ok()?, &mut insertions);
     insertions.0.iter().rev().for_each(|(&at, more)| text.insert_str(at, more));
     (text != old).then_some(text)
 }
 
-/// Likewise for a statement in a backup.
-pub fn view_of_version_3(statement: &str) -> Option<String> {
+/// The same for a statement in a backup.
+pub fn view_of_version(version: u8, statement: &str) -> Option<String> {
     let Command::Define(define) = crate::parse(statement).ok()? else { return None };
     let Define::CreateView(view) = *define else { return None };
     let (before, after) = statement.rsplit_once(&view.query)?;
-    Some([before, &query_of_version_3(&view.query)?, after].concat())
+    Some([before, &respelt(&view.query, version)?, after].concat())
 }
 
-/// By their places in the text.
-#[derive(Default)]
-struct Insertions(BTreeMap<usize, String>);
+/// By their places in the text, for a query of this version.
+struct Insertions(BTreeMap<usize, String>, u8);
 
 impl ast::Visitor for Insertions {
     fn expr(&mut self, expr: &Expr) {
-        if let Expr::Call(call) = expr
+        if let (Expr::Call(call), ..=3) = (expr, self.1)
             && call.name.builtin() == Some("to_char")
             && let Some(Expr::Literal(Literal::String(_) | Literal::Null, span)) =
                 call.args.first().map(|own| &own.value)
@@ -119,10 +145,12 @@ impl ast::Visitor for Insertions {
     }
 
     fn item(&mut self, item: &ast::FromItem) {
+        let mut tables = OF_VERSION_3.iter().filter(|_| self.1 <= 3).chain(OF_VERSION_5);
         if let ast::Source::Relation(name) = &item.source
             && let Some(full) = name.qualifier.last().map(|schema| format!("{schema}.{}", name.name))
-            && let Some((_, columns)) = SYSTEM_TABLES.iter().find(|own| own.0 == full)
+            && let Some((_, columns)) = tables.find(|own| own.0 == full)
         {
+            let columns = columns.replace("proargtypes", ARGUMENT_TYPES);
             self.0.insert(name.span.start, format!("(SELECT {columns} FROM "));
             self.0.insert(
                 name.span.end,

@@ -19,7 +19,7 @@ use lg_types::{Result, error};
 use self::ast::{Command, Expr, Name, Query, TypeName};
 pub use self::legacy::{modern_expression, modern_query};
 pub use self::legacy_backup::{is_surely_old, restorable, with_sequence_names};
-pub use self::legacy_view::{query_of_version_3, view_of_version_3};
+pub use self::legacy_view::{query_of_version_3, query_of_version_5, view_of_version};
 pub use self::lexer::{Kind as TokenKind, Token, statements, tokens};
 use self::parse::Parser;
 pub use self::shape::{shape, shape_id};

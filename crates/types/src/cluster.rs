@@ -63,6 +63,9 @@ pub struct ClusterMap {
     /// tablet save a ceiling of its own. `encoding` writes it too.
     #[serde(skip)]
     pub scan_ceiling: Timestamp,
+    /// After a full stop that skipped a release: the version whose meanings hold until `finalize`. `encoding` writes it too.
+    #[serde(skip)]
+    pub held_back: Option<Version>,
 }
 
 /// The versions of the map from one cold start to the next.
@@ -401,6 +404,12 @@ impl Loss {
 
 impl ClusterMap {
     pub const SCAN_CEILING_SINCE: Version = 6;
+    pub const HELD_BACK_SINCE: Version = 7;
+
+    /// The version whose answers and features clients get.
+    pub fn finalized(&self) -> Version {
+        self.held_back.unwrap_or(self.active)
+    }
 
     pub fn state(&self, node: NodeId) -> NodeState {
         self.nodes.get(&node).map_or(NodeState::Removed, |node| node.state)

@@ -25,6 +25,8 @@ pub struct Host {
     pub release: Release,
     /// Zero until a disk or a map has named one.
     active: AtomicU8,
+    /// That of the latest map.
+    finalized: AtomicU8,
     timeline: Mutex<Arc<Timeline>>,
     rng: Mutex<fastrand::Rng>,
     simulated: bool,
@@ -53,6 +55,7 @@ impl Host {
             meters: Meters::default(),
             release: Release::own(),
             active: AtomicU8::new(0),
+            finalized: AtomicU8::new(Version::MAX),
             timeline: Mutex::default(),
             rng: Mutex::new(rng),
             simulated,
@@ -67,6 +70,15 @@ impl Host {
     /// What to write to disks and to other nodes. It only rises, and others may know of a rise first.
     pub fn active_version(&self) -> Version {
         self.active.load(Relaxed).max(self.release.oldest)
+    }
+
+    /// Whose answers and features clients get. It is below the active one only if a release has been skipped.
+    pub fn finalized_version(&self) -> Version {
+        self.finalized.load(Relaxed).min(self.active_version())
+    }
+
+    pub fn set_finalized(&self, version: Version) {
+        self.finalized.store(version, Relaxed);
     }
 
     pub fn versions(&self) -> Versions {

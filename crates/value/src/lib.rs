@@ -59,4 +59,4 @@ pub use time::{Context, DateOrder, IntervalStyle, Tzdata, Zone};
 pub use types::Type;
 pub use unread::Unread;
 pub use value::{Interval, Value, ValueRef};
-pub use version::{follow_version_of, is_active};
+pub use version::{check_released, follow_version_of, is_active};

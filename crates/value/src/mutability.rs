@@ -33,12 +33,22 @@ impl Expr {
     /// It may take a zone's abbreviation, which means something else in [some sessions](Zone::has_usual_abbreviations).
     /// PostgreSQL calls it immutable all the same.
     pub fn may_abbreviate_zone(&self) -> bool {
+        self.may_take_zone(|name| Zone::pinned(name) != name)
+    }
+
+    /// Another release of the tz database may give it another value.
+    pub fn follows_tzdata(&self) -> bool {
+        self.may_take_zone(|name| !matches!(Zone::parse(name), Ok(Zone::Fixed(_))))
+    }
+
+    /// Whether it converts by a zone whose name is computed, or passes the `test`.
+    fn may_take_zone(&self, test: impl Fn(&str) -> bool) -> bool {
         self.any(&mut |part| match (&part.kind, &part.args[..]) {
             (Kind::Call(function), [zone, _] | [_, _, zone])
                 if matches!((function.name(), part.args.len()), ("timezone", 2) | ("date_trunc", 3)) =>
             {
                 match &zone.kind {
-                    Kind::Const(Value::Text(name)) => Zone::pinned(name) != *name,
+                    Kind::Const(Value::Text(name)) => test(name),
                     _ => zone.ty.is_string(),
                 }
             }

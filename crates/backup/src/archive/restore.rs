@@ -11,8 +11,8 @@ use lg_value::{Type, Value};
 use super::manifest::{Backups, Manifest, path_of};
 use crate::reader::{END_A_SESSION, Tries};
 use crate::source::Source;
-use crate::state_of;
 use crate::tokens::{self, Tokens};
+use crate::{members, old_views, state_of, zoned};
 
 const CALL: &str = "SELECT leasegrid_copy_in($1)";
 const IN_DOUBT: &str = "the restore has left either all its tables or none";
@@ -166,9 +166,14 @@ pub async fn restore(
     request.is_own_past =
         is_in_place && !lacks_commits && !super::tokens::knows_of_old_disks(backups).await?;
     request.is_trial = false;
+    let before = crate::definitions(&mut source.connect().await?).await?;
     let (rows, mut tries) = (if request.only.is_some() { 0 } else { request.contents.stored_rows }, 1);
     let (mut faults, mut is_in_doubt) = (Tries::default(), false);
-    while let Err(cause) = super::run(&mut source, CALL, &request, &request.job, rows).await {
+    let answer = loop {
+        let cause = match super::run(&mut source, CALL, &request, &request.job, rows).await {
+            Ok(answer) => break answer,
+            Err(cause) => cause,
+        };
         match state_of(&cause) {
             _ if do_without_folds(&mut request, &cause) => {}
             Some(SqlState::SERIALIZATION_FAILURE) if tries < TRIES => {
@@ -189,6 +194,16 @@ pub async fn restore(
             }
             _ => return Err(cause.context("nothing was restored")),
         }
-    }
+    };
+    let mending = async {
+        if request.only.is_none() {
+            let client = &mut source.connect().await?;
+            members::show(client).await?;
+            old_views::respell(client, &before, request.contents.version < old_views::SINCE).await?;
+        }
+        // A node of 0.6.0 names none, but `finalize` is still to come.
+        zoned::rebuild(&mut source, &serde_json::from_str(&answer).unwrap_or_default()).await
+    };
+    mending.await.context("all was restored, but not brought up to date")?;
     Ok(format!("{}{later}", manifest.title()))
 }

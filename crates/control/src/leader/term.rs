@@ -254,7 +254,7 @@ impl Term {
             // The map has yet to say what the nodes run now. The asker will try again.
             Request::Finalize if self.cold_start.is_some() => return,
             Request::Finalize => {
-                releases::final_version(self.planner.map()).map(|version| self.planner.activate(version))
+                releases::final_version(self.planner.map()).map(|version| self.planner.finalize(version))
             }
         };
         self.waiting.push((responder, result.map_or_else(Answer::Refused, |()| Answer::Done)));
@@ -404,7 +404,14 @@ impl Term {
         };
         if let Some(cold) = self.cold_start.take_if(over) {
             let joiners = cold.joins.values().map(|(joiner, _)| &joiner.release);
-            self.planner.activate(releases::first_version(map, &self.leader.host.release, joiners));
+            let own = &self.leader.host.release;
+            let newest = joiners.map(|release| release.newest).fold(own.newest, Ord::min);
+            // Neither a new cluster nor one that has skipped a release has anything to go back to.
+            if map.nodes.is_empty() {
+                self.planner.activate(newest);
+            } else if map.active < own.oldest {
+                self.planner.skip_to(newest.max(own.oldest));
+            }
             for (joiner, responder) in cold.joins.into_values() {
                 let node = &joiner.node;
                 // Its old self is known to be gone, wherever that listened.

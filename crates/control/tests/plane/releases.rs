@@ -120,7 +120,10 @@ async fn a_release_is_skipped_only_by_a_full_stop() {
         cluster.boot_on(node, after_next()).await.unwrap();
     }
     cluster.settle().await;
-    assert_eq!(cluster.map().active, REHEARSAL);
+    assert_eq!((cluster.map().active, cluster.map().finalized()), (REHEARSAL + 1, NEWEST));
+    assert!(cluster.hosts.values().all(|host| host.finalized_version() == NEWEST));
+    cluster.plane(1).finalize().await.unwrap();
+    assert!(cluster.hosts.values().all(|host| host.finalized_version() == REHEARSAL + 1));
 }
 
 #[tokio::test(start_paused = true)]

@@ -24,6 +24,7 @@ pub fn routes() -> Router<Arc<Site>> {
         .route("/api/balance/{action}", post(balance))
         .route("/api/scrubs/{id}", post(scrub))
         .route("/api/finalize", post(finalize))
+        .route("/api/zoned-indexes", get(zoned_indexes))
         .route("/api/losses", get(assess))
         .route("/api/losses/{action}/{code}", post(accept))
 }
@@ -79,7 +80,13 @@ async fn finalize(State(site): Shared, _: Admin) -> Result<String, Refusal> {
         );
         return Err((StatusCode::CONFLICT, reason));
     }
+    crate::finalize::prepare(&site).await.map_err(|cause| (StatusCode::CONFLICT, format!("{cause:#}")))?;
     explain(&site, site.node.plane.finalize().await.map(|version| version.to_string())).await
+}
+
+async fn zoned_indexes(State(site): Shared, _: Admin) -> Result<Json<lg_backup::zoned::Zoned>, Refusal> {
+    let zoned = crate::finalize::zoned(&site).await;
+    zoned.map(Json).map_err(|cause| (StatusCode::SERVICE_UNAVAILABLE, format!("{cause:#}")))
 }
 
 async fn assess(

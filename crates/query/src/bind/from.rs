@@ -435,7 +435,10 @@ impl Binder<'_> {
         if self.effort == Effort::Brief {
             return Err(error!(STATEMENT_TOO_COMPLEX, "a view may take long to bind"));
         }
-        let query = lg_syntax::query(&view.query.sql(self.catalog))
+        let text = view.query.sql(self.catalog);
+        // After a skipped release, until `finalize` has saved it so.
+        let older = (!lg_value::is_active(6)).then(|| lg_syntax::query_of_version_5(&text)).flatten();
+        let query = lg_syntax::query(&older.unwrap_or(text))
             .map_err(|cause| Error::internal(format!("view \"{}\" does not parse: {cause}", view.name)))?;
         let around =
             (std::mem::take(&mut self.levels), std::mem::take(&mut self.ctes), self.within.replace(view.oid));

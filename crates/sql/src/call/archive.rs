@@ -75,8 +75,13 @@ impl Executor<'_> {
         serde_json::to_string(&outcome).map(Value::Text).map_err(Error::internal)
     }
 
+    /// Returns the indexes that the command must build again.
     pub(super) async fn copy_in(&mut self, request: &str) -> Result<Value> {
         let (cluster, restore) = self.begin_copy(request).await?;
-        self.restore(&restore, CopyIn::new(cluster, &restore).await?).await.map(|()| "".into())
+        let before = self.session.catalog();
+        self.restore(&restore, CopyIn::new(cluster, &restore).await?).await?;
+        let zoned =
+            crate::zoned_indexes(&self.session.catalog(), |table| before.table_in(table.id).is_none());
+        serde_json::to_string(&zoned).map(Value::Text).map_err(Error::internal)
     }
 }

@@ -31,6 +31,8 @@ pub use advisory::AdvisoryKey;
 pub use counter::{count, freeze_counter, freeze_restarted, start_counter};
 pub use facts::Facts;
 pub use sequence::{SequenceMark, Sequences};
+#[cfg(test)]
+pub use signature::function_names;
 pub use signature::{bind, calls_to_recall_draws, intercept, row_id};
 pub use status::record_commit;
 

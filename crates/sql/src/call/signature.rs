@@ -90,6 +90,11 @@ const TEXT: (&str, Takes) = ("", Takes::Text);
 const INT: (&str, Takes) = ("", Takes::Int);
 const BOOL: (&str, Takes) = ("", Takes::Bool);
 
+#[cfg(test)]
+pub fn function_names() -> impl Iterator<Item = &'static str> {
+    FUNCTIONS.iter().map(|function| function.name).filter(|name| !name.is_empty())
+}
+
 /// A function's position here is its number in a plan.
 static FUNCTIONS: &[Signature] = &[
     function("", Call::RowId, &[], Type::Int8),
@@ -246,6 +251,7 @@ pub fn bind(
     if overloads.peek().is_none() {
         return Ok(None);
     }
+    lg_value::check_released("function", name)?;
     let fits =
         |(_, function): &(_, &Signature)| (function.required..=function.takes.len()).contains(&args.len());
     let wrong_count =

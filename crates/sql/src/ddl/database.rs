@@ -39,7 +39,7 @@ impl Editor<'_> {
             Some(letters) => letters.check_active().map(|()| letters)?,
             // A backup names any other.
             None if self.session.is_restoring()? => Letters::Ascii,
-            None => Letters::usual_at(self.session.node.host.active_version()),
+            None => Letters::usual_at(self.session.node.host.finalized_version()),
         };
         let database = Database { letters, ..Database::new(self.new_oid(), name.into(), &owner) };
         let public = Schema::public(self.new_oid(), &database);
@@ -101,8 +101,8 @@ impl Editor<'_> {
                         || name == "role" && value != "none",
                     "starting sessions with this setting",
                 )])?;
-                if settings::is_limit(name) || name == "transaction_timeout" && value != "0" {
-                    self.session.node.check_finalized(6, name)?;
+                if settings::names().any(|known| known == name) {
+                    lg_value::check_released("setting", name)?;
                 }
                 presets.insert(name.into(), value.clone());
                 Settings::default().set_all(presets)?;

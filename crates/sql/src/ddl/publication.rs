@@ -104,6 +104,16 @@ impl Editor<'_> {
         }
     }
 
+    /// For a restored one of all tables, which has only those that came with it.
+    pub(super) async fn publish_other_tables(&mut self, publication: &Publication) -> Result<()> {
+        let others = self
+            .catalog
+            .published_tables(publication)
+            .filter(|own| !own.publications.contains_key(&publication.oid));
+        let others = others.map(|table| table.name.clone()).collect();
+        self.set_members(publication.oid, &others, true).await
+    }
+
     pub(super) async fn rename_publication(&mut self, old: &Publication, to: &str) -> Result<()> {
         self.check_publication_name(old.database, to)?;
         self.replace_publication(Publication { name: to.into(), ..old.clone() }).await

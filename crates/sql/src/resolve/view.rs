@@ -9,12 +9,16 @@ use lg_value::{Type, quote_identifier as quoted};
 use super::{Edits, Resolver, refuse_parameters, text};
 use crate::program::Columns;
 use crate::syntax::refuse;
-use crate::system::Vocabulary;
+use crate::system::{Vocabulary, released};
 
 impl Resolver<'_> {
     /// `named` are its first columns. Their types count only if it is stored, and cannot be resolved.
     pub fn view(self, written: &str, named: &Columns) -> Result<(Definition, Columns)> {
-        self.query(written, named).or_else(|cause| self.unusable_view(written, named, cause))
+        self.query(written, named).or_else(|cause| {
+            let older = lg_syntax::query_of_version_5(written).filter(|_| self.is_stored());
+            let older = older.and_then(|text| self.query(&text, named).ok());
+            older.map_or_else(|| self.unusable_view(written, named, cause), Ok)
+        })
     }
 
     /// One with these columns that fails when it is read. A client gets `cause` instead.
@@ -42,9 +46,11 @@ impl Resolver<'_> {
             edits: Edits::default(),
             definition,
             fixes_rows: false,
+            refusal: None,
         };
         // The first walk only finds out whether it is sealed.
         ast::Walk::walk(&tree, &mut holes);
+        holes.refusal.take().filter(|_| !self.is_stored()).map_or(Ok(()), Err)?;
         let gives_rows = headings.iter().any(|(_, ty)| matches!(ty.element().unwrap_or(ty), Type::Record(_)));
         (holes.edits, holes.fixes_rows) = (Edits::default(), holes.definition.sealed || gives_rows);
         self.check_usage(written, &tree)?;
@@ -127,6 +133,7 @@ struct Holes<'a> {
     definition: Definition,
     /// Its whole rows may lose no column, as when other views can take fields from them.
     fixes_rows: bool,
+    refusal: Option<Error>,
 }
 
 impl Holes<'_> {
@@ -194,6 +201,8 @@ impl ast::Visitor for Holes<'_> {
             ast::Source::Relation(name) if let Some(found) = self.notes.relations.get(&name.span.start) => {
                 match &found.system_schema {
                     Some(schema) => {
+                        self.refusal =
+                            self.refusal.take().or(released::check_table(schema, &name.name).err());
                         self.edits.replace(name.span, [text(format!("{schema}.{}", quoted(&name.name)))])
                     }
                     None if let Some(read) = self.read(item, name, found) => {

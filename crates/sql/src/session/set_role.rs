@@ -27,8 +27,11 @@ impl Session {
             Err(error!(INVALID_PARAMETER_VALUE, "role \"{role}\" does not exist"))
         } else if !catalog.acts_as(&self.activity.role, role) {
             Err(error!(INSUFFICIENT_PRIVILEGE, "permission denied to set role \"{role}\""))
-        } else {
+        } else if catalog.is_superuser(&self.activity.role) {
             Ok(())
+        } else {
+            // Until then a membership gave none of the role's powers, and `finalize` names those that would.
+            self.node.check_finalized(6, "SET ROLE")
         }
     }
 

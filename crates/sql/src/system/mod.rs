@@ -4,6 +4,7 @@ mod cluster;
 mod gather;
 mod holders;
 mod locks;
+pub mod released;
 mod statements;
 mod survey;
 mod vocabulary;

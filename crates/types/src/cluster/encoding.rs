@@ -1,4 +1,4 @@
-//! A map's own active version says whether its timeline and its scans' ceiling follow, so that both releases of an upgrade read it.
+//! A map's own active version says which of its later fields follow, so that both releases of an upgrade read it.
 
 use std::fmt;
 
@@ -18,8 +18,9 @@ impl Serialize for ClusterMap {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let has_timeline = self.active >= Timeline::SINCE;
         let has_ceiling = self.active >= ClusterMap::SCAN_CEILING_SINCE;
-        let mut parts =
-            serializer.serialize_tuple(1 + usize::from(has_timeline) + usize::from(has_ceiling))?;
+        let may_hold_back = self.active >= ClusterMap::HELD_BACK_SINCE;
+        let later = [has_timeline, has_ceiling, may_hold_back].into_iter().filter(|&has| has).count();
+        let mut parts = serializer.serialize_tuple(1 + later)?;
         parts.serialize_element(&Written(self))?;
         if has_timeline {
             parts.serialize_element(&self.timeline)?;
@@ -27,13 +28,16 @@ impl Serialize for ClusterMap {
         if has_ceiling {
             parts.serialize_element(&self.scan_ceiling)?;
         }
+        if may_hold_back {
+            parts.serialize_element(&self.held_back)?;
+        }
         parts.end()
     }
 }
 
 impl<'de> Deserialize<'de> for ClusterMap {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<ClusterMap, D::Error> {
-        deserializer.deserialize_tuple(3, Parts)
+        deserializer.deserialize_tuple(4, Parts)
     }
 }
 
@@ -53,6 +57,9 @@ impl<'de> Visitor<'de> for Parts {
         }
         if map.active >= ClusterMap::SCAN_CEILING_SINCE {
             map.scan_ceiling = parts.next_element()?.ok_or_else(|| Error::invalid_length(2, &self))?;
+        }
+        if map.active >= ClusterMap::HELD_BACK_SINCE {
+            map.held_back = parts.next_element()?.ok_or_else(|| Error::invalid_length(3, &self))?;
         }
         Ok(map)
     }

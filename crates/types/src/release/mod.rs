@@ -5,6 +5,7 @@
 //! run beside the last release, and give way to it again, until `finalize` makes its own version the active one.
 
 pub mod formats;
+pub mod names;
 
 use std::fmt;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};

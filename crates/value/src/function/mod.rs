@@ -235,7 +235,9 @@ pub(crate) fn resolve(name: &str, args: &[&Type]) -> Result<Match> {
         .collect();
     matches.sort_by_cached_key(score);
     match (matches.pop(), matches.last()) {
-        (Some(best), next) if next.is_none_or(|next| score(next) < score(&best)) => Ok(best),
+        (Some(best), next) if next.is_none_or(|next| score(next) < score(&best)) => {
+            crate::check_released("function", best.function.0.signature).map(|()| best)
+        }
         (None, _) if is_operator => Err(missing::operator(name, args)),
         (None, _) => Err(missing::function(name, args)),
         _ if is_operator => {

@@ -48,6 +48,7 @@ impl Executor<'_> {
         }
         editor.catalog.version = version;
         removed.into_iter().for_each(|oid| editor.catalog.remove(oid));
+        let publications = Vec::from_iter(added.iter().filter_map(Entry::publication).cloned());
         for entry in added {
             if let Some(mut table) = entry.table().map(|table| Table::clone(table)) {
                 let indexes = table.indexes.iter_mut().map(|index| &mut index.id);
@@ -62,6 +63,9 @@ impl Executor<'_> {
             } else {
                 editor.catalog.put(entry);
             }
+        }
+        for publication in publications {
+            editor.publish_other_tables(&publication).await?;
         }
         editor.publish();
         Ok(())

@@ -1,0 +1,59 @@
+"""The data of 0.5.0 is started on this release, which skips one. Until `finalize`, a member of a superuser's role must have
+no more power than it had, and Vancouver its old rules. `finalize` must name that membership and an index that the new rules
+would break, and go ahead once both are gone."""
+
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import psycopg
+from cluster import cli
+from lib import PORT, verdict
+
+DATA = Path(__file__).resolve().parents[3] / "crates/leasegrid/tests/formats/version-5.tar.gz"
+SETUP = """CREATE ROLE deploy SUPERUSER; GRANT deploy TO staff; GRANT CREATE ON SCHEMA public TO reader;
+    CREATE INDEX local_times ON things ((seen AT TIME ZONE 'America/Vancouver'));
+    CREATE INDEX utc_times ON things ((seen AT TIME ZONE 'UTC'))"""
+WAYS = [
+    "SET ROLE deploy",
+    "CREATE FUNCTION f() RETURNS int SECURITY DEFINER RETURN 1; ALTER FUNCTION f OWNER TO deploy",
+]
+HOUR = "SELECT extract(hour FROM timestamptz '2027-01-01 12:00Z' AT TIME ZONE 'America/Vancouver')::int"
+
+
+def answer(url, sql, **login):
+    try:
+        with psycopg.connect(url, autocommit=True, **login) as db:
+            cursor = db.execute(sql)
+            return cursor.fetchone()[0] if cursor.description else "done"
+    except psycopg.Error as error:
+        return error.sqlstate
+
+
+def state(url):
+    return [answer(url, sql, user="reader", password="only-for-tests") for sql in WAYS] + [answer(url, HOUR)]
+
+
+def start(folder, *flags):
+    assert (said := cli("up", "--dir", folder, "--detach", *flags, timeout=120))[0] == 0, said
+    return cli("urls", "--dir", folder)[1].split()[0]
+
+
+with tempfile.TemporaryDirectory() as folder:
+    subprocess.run(["tar", "-xmzf", DATA], cwd=folder, check=True)
+    try:
+        assert answer(start(folder, "--nodes", 6, "--port", PORT), SETUP) == "done"
+        cli("down", "--dir", folder)
+        url = start(folder)
+        code, said = cli("finalize", "--dir", folder)
+        print(said)
+        names = [name for name in ("reader is a member of deploy", "local_times", "utc_times") if name in said]
+        got = [code, names, state(url)]
+        assert answer(url, "REVOKE deploy FROM staff; DROP INDEX local_times") == "done"
+        got += [cli("finalize", "--dir", folder)[0], answer(url, "GRANT deploy TO staff"), state(url)]
+    finally:
+        cli("down", "--dir", folder)
+before = [1, ["reader is a member of deploy", "local_times"], ["0A000", "0A000", 4]]
+expected = [*before, 0, "done", ["done", "done", 5]]
+sys.exit(verdict(expected, got, got == expected))
