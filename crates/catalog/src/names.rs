@@ -173,6 +173,18 @@ impl Catalog {
         entry.names().find(|own| own.0 == oid).map(|(oid, name)| Relation { oid, name, entry })
     }
 
+    /// Whether the number is that of something in another database, which only a superuser may look at.
+    pub fn hides(&self, oid: Oid) -> bool {
+        let of_array = || self.entry(oid.checked_sub(1)?).filter(|own| own.user_type().is_some());
+        let database = self.entry_with(oid).or_else(of_array).and_then(|entry| match entry.place() {
+            (Space::Roles | Space::Databases, _) => None,
+            (Space::Schemas | Space::Publications, database) => Some(database),
+            (_, schema) => Some(self.schema_numbered(schema)?.database),
+        });
+        database.is_some_and(|own| own != self.search.database())
+            && self.search.role.as_deref().is_some_and(|role| !self.is_superuser(role))
+    }
+
     pub fn has_relation(&self, name: &FullName) -> bool {
         self.relation(name).is_some()
     }

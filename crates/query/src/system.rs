@@ -46,6 +46,11 @@ pub trait System: Send + Sync + 'static {
     /// The statement relies on a type or an extension, which no tablet vouches for.
     fn note_definition(&self) {}
 
+    /// The role that will run what is bound, and so needs `EXECUTE` on each function in it. `None` if it is only looked at.
+    fn caller(&self) -> Option<&str> {
+        None
+    }
+
     /// If `expr` reads what was last drawn from a sequence: the numbers of two calls that let it do so later. The first
     /// notes the draws so far. The second, given that note and its row's place from 1, makes them the latest again.
     fn calls_to_recall_draws(&self, _expr: &Expr) -> Option<[usize; 2]> {

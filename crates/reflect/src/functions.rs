@@ -259,7 +259,12 @@ pub struct Call<'a> {
 
 impl Call<'_> {
     fn oid(&self) -> Oid {
-        self.args[0].as_int().unwrap_or(0) as Oid
+        self.shown(self.args[0].as_int().unwrap_or(0) as Oid)
+    }
+
+    /// Every number that a client gives comes through here. One of another database becomes nobody's.
+    pub fn shown(&self, oid: Oid) -> Oid {
+        if self.catalog.hides(oid) { Oid::MAX } else { oid }
     }
 
     /// The table that the first argument is the number of, or of whose index or constraint it is.
@@ -301,7 +306,7 @@ impl Call<'_> {
     /// The relation whose name or number an argument has. It is empty for a number that is nobody's.
     pub fn relation(&self, index: usize) -> Result<FullName> {
         if let Ok(oid) = self.text(index).parse() {
-            return Ok(self.catalog.name_of(oid).unwrap_or_default());
+            return Ok(self.catalog.name_of(self.shown(oid)).unwrap_or_default());
         }
         let oid = self
             .relation_named(self.text(index))
@@ -407,7 +412,7 @@ fn cast(call: &Call) -> Result<Value> {
     let (text, kind) = (call.text(0), call.text(1));
     match text.parse() {
         Ok(oid) => Ok(call
-            .by_number(kind, oid)
+            .by_number(kind, call.shown(oid))
             .unwrap_or_else(|| Value::reference(oid, if oid == 0 { "-" } else { text }))),
         Err(_) if kind == "regclass" => call.by_name(kind).ok_or_else(|| no_such_relation(text)),
         Err(_) if kind.starts_with("regproc") => call
@@ -425,7 +430,9 @@ fn identify(call: &Call) -> Result<Value> {
     if call.oid() != PG_CLASS_OID || number != 0 {
         return Err(Error::unsupported("pg_identify_object of anything but a relation"));
     }
-    let Some(relation) = call.catalog.relation_numbered(oid as Oid) else { return Ok(Value::Null) };
+    let Some(relation) = call.catalog.relation_numbered(call.shown(oid as Oid)) else {
+        return Ok(Value::Null);
+    };
     let name = quote_identifier(relation.name);
     Ok(match call.text(3) {
         "type" => relation.own_entry().map_or("index", Entry::kind).into(),

@@ -104,7 +104,7 @@ pub fn on_schema(call: &Call) -> Result<Value> {
 pub fn on_function(call: &Call) -> Result<Value> {
     let given = call.text(call.args.len() - 2);
     let routine = match given.parse() {
-        Ok(oid) if let Some(own) = call.catalog.routine_numbered(oid) => own,
+        Ok(oid) if let Some(own) = call.catalog.routine_numbered(call.shown(oid)) => own,
         Ok(_) => return Ok(Value::Null),
         Err(_) => crate::routines::named_in(call.catalog, given)
             .ok_or_else(|| error!(UNDEFINED_FUNCTION, "function \"{given}\" does not exist"))?,

@@ -33,7 +33,9 @@ fn type_oid(catalog: &Catalog, ty: &Declared) -> Oid {
 
 /// That of a type which only routines have.
 pub fn type_name(catalog: &Catalog, number: Oid) -> Option<String> {
-    let of_rows = |oid, is_array| catalog.row_type(oid).map(|_| Declared::Named { oid, is_array });
+    let of_rows = |oid, is_array| {
+        catalog.row_type(oid).filter(|_| !catalog.hides(oid)).map(|_| Declared::Named { oid, is_array })
+    };
     let pseudo = Declared::PSEUDO.into_iter().find(|own| own.2 == number).map(|own| own.0);
     let ty = pseudo
         .or_else(|| of_rows(number, false))

@@ -80,6 +80,10 @@ impl Venue {
         self.0.goes_first.store(self.0.has_renewed.load(Relaxed), Relaxed);
     }
 
+    pub fn is_heavy(&self) -> bool {
+        self.0.heavy.load(Relaxed)
+    }
+
     pub async fn heavy(&self) {
         self.switch(true).await;
     }

@@ -515,8 +515,6 @@ impl Session {
             check(relation, *privilege)?;
             catalog.check_schema(&self.role, relation.schema, Privilege::Usage)?;
         }
-        let mut routines = bound.routines.iter().filter_map(|&oid| catalog.routine_numbered(oid));
-        routines.try_for_each(|routine| catalog.check_execute(&self.role, routine))?;
         bound.relations.iter().try_for_each(|relation| check(relation, Privilege::Select))
     }
 

@@ -1,5 +1,6 @@
 //! `INSERT`, and the insert that `COPY FROM` amounts to.
 
+use std::cell::OnceCell;
 use std::sync::Arc;
 
 use lg_catalog::{Event, Identity, Index, IndexKind, Privilege, Table};
@@ -20,7 +21,8 @@ pub(super) struct Shape {
     /// Without a column list, trailing columns may be left out.
     listed: bool,
     overriding_identity: bool,
-    defaults: Vec<Expr>,
+    /// Each is bound once a row needs it, since that takes the right to its functions.
+    defaults: Vec<OnceCell<Expr>>,
 }
 
 impl Namespace<'_> {
@@ -57,7 +59,7 @@ impl Binder<'_> {
         let table = self.target_table(&insert.table.name, Privilege::Insert)?;
         let shape = self.shape(&table, &insert.columns, insert.overriding_identity)?;
         let (plan, rows) = match &insert.source {
-            None => (Plan::unit(), vec![shape.defaults]),
+            None => (Plan::unit(), vec![self.with_defaults(&shape, vec![None; table.columns.len()])?]),
             Some(query) => self.proposed_rows(&shape, query)?,
         };
         let alias = insert.table.alias.as_ref().unwrap_or(&table.name.local);
@@ -100,8 +102,8 @@ impl Binder<'_> {
         if let Some(at) = (0..names.len()).find(|&at| targets[..at].contains(&targets[at])) {
             return Err(error!(DUPLICATE_COLUMN, "column \"{}\" specified more than once", names[at]));
         }
-        let defaults =
-            (0..table.columns.len()).map(|position| self.default(table, position)).collect::<Result<_>>()?;
+        self.typer.letters = self.catalog.letters_of(table).unwrap_or(self.typer.letters);
+        let defaults = vec![OnceCell::new(); table.columns.len()];
         Ok(Shape { table: table.clone(), targets, listed: !names.is_empty(), overriding_identity, defaults })
     }
 
@@ -112,7 +114,7 @@ impl Binder<'_> {
         } else if shape.listed && values.len() < shape.targets.len() {
             return Err(error!(SYNTAX_ERROR, "INSERT has more target columns than expressions"));
         }
-        let mut row = shape.defaults.clone();
+        let mut row = vec![None; shape.defaults.len()];
         for (value, &position) in values.into_iter().zip(&shape.targets) {
             self.require(Privilege::Insert, (shape.table.oid, position));
             let (Some(value), column) = (value, &shape.table.columns[position]) else { continue };
@@ -125,9 +127,20 @@ impl Binder<'_> {
                     "cannot insert a non-DEFAULT value into column \"{name}\""
                 ));
             }
-            row[position] = self.assign(&shape.table, position, value)?;
+            row[position] = Some(self.assign(&shape.table, position, value)?);
         }
-        Ok(row)
+        self.with_defaults(shape, row)
+    }
+
+    fn with_defaults(&mut self, shape: &Shape, row: Vec<Option<Expr>>) -> Result<Vec<Expr>> {
+        let fill = |(position, value): (usize, Option<Expr>)| {
+            let known = &shape.defaults[position];
+            match value.or_else(|| known.get().cloned()) {
+                Some(value) => Ok(value),
+                None => self.default(&shape.table, position).map(|own| known.get_or_init(|| own).clone()),
+            }
+        };
+        row.into_iter().enumerate().map(fill).collect()
     }
 
     pub(super) fn row_of_values(&mut self, shape: &Shape, row: &[ast::Expr]) -> Result<Vec<Expr>> {

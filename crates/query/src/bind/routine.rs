@@ -88,6 +88,10 @@ impl Binder<'_> {
         let found = overload::choose(self.catalog, call, &args)?;
         let routine = found.routine;
         self.weigh(|scales| scales.routine(routine))?;
+        // Every plan names all of a table's indexes, and nobody sees their entries.
+        if let Some(role) = self.system.caller().filter(|_| self.over_one_row != Some("index expressions")) {
+            self.catalog.check_execute(role, routine)?;
+        }
         let is_written = self.within.is_none() && self.typer.literals.is_some();
         self.routines.called.push((is_written.then_some(call.name.span.start), routine.oid));
         self.type_schemas

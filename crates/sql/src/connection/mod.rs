@@ -100,7 +100,7 @@ fn declared_type(oid: u32, session: &Session) -> Result<Type> {
     match oid {
         0 => Ok(Type::Unknown),
         _ => Type::from_oid(oid)
-            .or_else(|| session.catalog().type_from_oid(oid))
+            .or_else(|| Some(session.searched_catalog()).filter(|own| !own.hides(oid))?.type_from_oid(oid))
             .map(|ty| ty.unlimited())
             .ok_or_else(|| Error::unsupported(format_args!("a parameter of the type with OID {oid}"))),
     }
@@ -500,21 +500,39 @@ impl Connection {
             Kind::Utility(Command::Transaction(_)) => Ok(()),
             _ if self.session.has_followed(&self.session.catalog()) => Ok(()),
             _ => {
-                // A Bind or a Describe starts no statement, so the deadline may still be an earlier one's.
-                self.deadline = Deadline::after(self.session.settings.statement_timeout);
+                self.limit_time();
                 Box::pin(watch!(self).over(self.session.check_verdict())).await
             }
         }
+    }
+
+    /// A Bind or a Describe starts no statement, so the deadline may still be an earlier one's.
+    fn limit_time(&mut self) {
+        self.session.venue.work().set_timeout(self.session.settings.statement_timeout);
+        self.deadline = Deadline::after(self.session.settings.statement_timeout);
+    }
+
+    async fn named_statement(&mut self, name: &str) -> Result<Arc<Statement>> {
+        self.limit_time();
+        watch!(self).over(self.session.named_statement(name)).await
     }
 
     async fn bind(&mut self, bind: Bind<'_>) -> Result<()> {
         let untold = self.parsed.take().filter(|untold| untold.is_bound_by(&bind, &self.writer));
         let statement = match self.session.statements.get(bind.statement) {
             Some(parsed) if untold.is_some() => parsed.clone(),
-            _ => self.session.named_statement(bind.statement).await?,
+            _ => self.named_statement(bind.statement).await?,
         };
         self.check_definitions(&statement).await?;
-        let (bound, columns) = (self.session.bind(statement.clone(), &bind)?, self.columns_of(&statement));
+        let bound = match self.session.bind(statement.clone(), &bind) {
+            Err(error) if error.state == SqlState::TOO_COSTLY => {
+                self.limit_time();
+                self.session.venue.heavy().await;
+                self.session.bind(statement.clone(), &bind)?
+            }
+            bound => bound?,
+        };
+        let columns = self.columns_of(&statement);
         columns.iter().try_for_each(|columns| bind.result_formats.check_count(columns.len()))?;
         self.session.portals.open(bind.portal, State::Bound(bound), columns, bind.result_formats, false)?;
         self.writer.bind_complete();
@@ -599,7 +617,7 @@ impl Connection {
     }
 
     async fn describe_statement(&mut self, name: &str) -> Result<()> {
-        let statement = self.session.named_statement(name).await?;
+        let statement = self.named_statement(name).await?;
         self.check_definitions(&statement).await?;
         self.writer.parameter_description(statement.params.iter().map(Type::oid));
         let columns = self.columns_of(&statement);

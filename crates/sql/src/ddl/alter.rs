@@ -353,12 +353,9 @@ impl Editor<'_> {
         refuse([(!ty.is_ordered() && table.key.contains(&position), "a key or index on this type")])?;
         let column = &mut table.columns[position];
         let value = match using {
-            Some(using) => Vocabulary::beside(&self.catalog).scalar(
-                &mut typer,
-                Some(old),
-                using,
-                "transform expressions",
-            )?,
+            Some(using) => {
+                self.viewer().namespace().scalar(&mut typer, Some(old), using, "transform expressions")?
+            }
             None => Expr::column(position, column.ty.clone()),
         };
         if old.require_lease && !is_cast_of(&value, position) {
@@ -368,7 +365,7 @@ impl Editor<'_> {
         let value = column.assign(&mut typer, value)?;
         column.domain = self.domain_named(written);
         reset_collation(column, &self.catalog);
-        self.default_of(table, position)?;
+        Vocabulary::beside(&self.catalog).default(table, position)?;
         Ok(value)
     }
 }

@@ -7,7 +7,7 @@ use lg_value::{Expr, Type};
 
 use super::constraint::check_unused;
 use super::{Editor, check_name, free_name};
-use crate::system::Vocabulary;
+use crate::system::Viewer;
 
 /// PostgreSQL's limit. Dropped columns count.
 const MAX_COLUMNS: usize = 1600;
@@ -182,8 +182,13 @@ impl Editor<'_> {
         Ok(())
     }
 
+    /// For expressions that the session is about to compute.
+    pub(super) fn viewer(&self) -> Viewer {
+        Viewer::with(self.session, &self.catalog)
+    }
+
     pub(super) fn default_of(&self, table: &Table, position: usize) -> Result<Expr> {
-        Vocabulary::beside(&self.catalog).default(table, position)
+        self.viewer().namespace().default(table, position)
     }
 
     pub(super) fn make_identity(

@@ -73,11 +73,14 @@ impl Editor<'_> {
             let (insert, catalog) = (self.insert_into(&table)?, self.catalog.clone());
             let owner =
                 catalog.role(&old.access.owner).ok_or_else(|| Error::internal("a view has no owner"))?;
-            let mut executor = self.executor();
+            let (settings, mut executor) = (self.session.save_settings(), self.executor());
             let mut frame = executor.nest().in_outer_place().run_as(owner);
             let query = lg_syntax::query(&own.query.sql(&catalog.searched_by(frame.session.search())))?;
             let (bound, meanings) = frame.session.bind_query(&query, true, true).await?;
-            frame.executor().fill_from(insert, bound, meanings).await?;
+            let filled = frame.executor().fill_from(insert, bound, meanings).await;
+            // Its functions are the owner's, and could leave a search path that leads to more of them.
+            frame.session.restore_settings(&settings);
+            filled?;
         }
         self.finish_fills().await?;
         if !self.catalog.table(name).is_ok_and(|now| (now.oid, now.version) == (old.oid, old.version)) {

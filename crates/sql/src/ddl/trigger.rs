@@ -11,7 +11,6 @@ use lg_types::{Error, Result, SqlState, error};
 use super::{Editor, check_name};
 use crate::resolve::invalid;
 use crate::syntax::refuse;
-use crate::system::Vocabulary;
 
 fn taken(name: &str, table: &Table) -> Error {
     error!(DUPLICATE_OBJECT, "trigger \"{name}\" for relation \"{}\" already exists", table.name)
@@ -125,7 +124,7 @@ impl Editor<'_> {
         for name in names {
             self.catalog.check_privilege(&self.session.role, name, Privilege::Truncate)?;
             let Ok(table) = self.catalog.table(name) else { continue };
-            all.extend(Vocabulary::beside(&self.catalog).triggers(table, &[Event::Truncate], |_| false)?);
+            all.extend(self.viewer().namespace().triggers(table, &[Event::Truncate], |_| false)?);
         }
         for triggers in &all {
             self.executor().before_write(triggers, None).await?;

@@ -256,6 +256,9 @@ impl Executor<'_> {
         }
         let (mut typer, none) = (Typer::default(), Arguments::new(Vec::new(), self.session.context()));
         let mut arguments = none.clone();
+        if self.session.catalog().has_routines() {
+            self.session.confirm_rights().await?;
+        }
         for (expr, ty) in given.iter().zip(&statement.params) {
             let bound =
                 Viewer::of(self.session).namespace().scalar(&mut typer, None, expr, "EXECUTE parameters")?;
@@ -270,6 +273,7 @@ impl Executor<'_> {
             self.session.venue.heavy_if(converted.may_be_slow()).await;
             arguments.params.push(self.evaluate(&converted, none.over(&[]), 1).await?);
         }
+        self.session.venue.heavy_if(self.session.has_domains(name)).await;
         self.session.apply_domains(name, &mut arguments)?;
         statement.check_constants()?;
         Ok(Bound { statement, arguments, simple: None, untold: None })

@@ -75,7 +75,7 @@ impl<'a> Frame<'a> {
     }
 
     pub fn run_as(self, role: &Role) -> Self {
-        (self.session.role, self.session.role_oid) = (role.name.as_str().into(), role.oid);
+        self.session.act_for(role);
         self
     }
 

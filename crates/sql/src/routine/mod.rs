@@ -82,6 +82,7 @@ impl Executor<'_> {
             let routine = catalog.routine_numbered(values[0].as_int().unwrap_or(0) as Oid);
             let routine = routine
                 .ok_or_else(|| error!(STALE_PLAN, "a function was dropped while the statement ran"))?;
+            self.check_may_call(routine, &catalog)?;
             if routine.traits.is_strict && values[2..].iter().any(Value::is_null) {
                 return Ok(Value::Null);
             }
@@ -120,7 +121,6 @@ impl Executor<'_> {
             frame = frame.run_as(catalog.role(name).ok_or_else(dropped)?);
         }
         let nesting = &mut frame.session.transaction.nesting;
-        nesting.is_in_definer |= other.is_some();
         nesting.trigger_depth += usize::from(occasion.is_some());
         nesting.shown_writes = match routine.traits.volatility {
             Volatility::Volatile => None,
@@ -153,6 +153,7 @@ impl Executor<'_> {
             let code = lg_routine::compile_block(body)?;
             self.session.count_as_first().await?;
             self.session.begin_work();
+            self.session.confirm_rights().await?;
             let mut runner = Runner::new(self.enter().await?, None);
             let result = lg_routine::run(&mut runner, &code, Vec::new(), &Shape::default(), false).await;
             runner.vouched(result).await.map(drop)

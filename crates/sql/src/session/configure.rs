@@ -10,6 +10,12 @@ use crate::run::{Count, Output};
 use crate::settings::{self, Isolation, Settings};
 use crate::syntax::Modes;
 
+pub struct SavedSettings {
+    pub(super) present: Arc<Settings>,
+    /// As [`Transaction::settings`](super::Transaction::settings).
+    pub(super) changed: Option<(Arc<Settings>, Arc<Settings>)>,
+}
+
 impl Session {
     /// A value of `None` resets.
     pub fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
@@ -17,6 +23,8 @@ impl Session {
         settings::check_right(&name, || self.catalog().is_superuser(&self.role))?;
         if name == "role" {
             self.check_may_set_role(value.filter(|&role| role != "none"))?;
+        } else if ["leasegrid.restoring", "leasegrid.database"].contains(&&*name) {
+            self.check_not_acting(&name)?;
         }
         match (name.as_str(), value) {
             ("transaction_isolation", Some(level)) => {
@@ -63,6 +71,17 @@ impl Session {
         Ok(())
     }
 
+    pub fn save_settings(&self) -> SavedSettings {
+        SavedSettings { present: self.settings.clone(), changed: self.transaction.settings.clone() }
+    }
+
+    /// Leaves no trace of what was set since.
+    pub fn restore_settings(&mut self, saved: &SavedSettings) {
+        self.transaction.settings.clone_from(&saved.changed);
+        self.replace_settings(saved.present.clone());
+    }
+
+    /// The one place where they change, since the role and the alarm follow them.
     pub(super) fn replace_settings(&mut self, new: Arc<Settings>) {
         let old = std::mem::replace(&mut self.settings, new);
         if old.transaction_timeouts != self.settings.transaction_timeouts {

@@ -1,5 +1,6 @@
 //! One client's state.
 
+mod acting;
 mod answers;
 mod configure;
 mod exported;
@@ -230,7 +231,13 @@ impl Session {
 
     /// Whether `error` may be due to an old `catalog`, which has now been replaced.
     pub async fn may_be_outdated(&mut self, error: &Error, catalog: &Arc<Catalog>) -> Result<bool> {
-        if self.transaction.catalog().is_some() {
+        if self.transaction.draft.is_none() && self.transaction.pinned.is_some() {
+            // Its rights and routines are the latest.
+            if error.state.class() == "42" {
+                self.confirm_rights().await?;
+            }
+            return Ok(!self.plans_from(catalog));
+        } else if self.transaction.draft.is_some() {
             return self.catch_up_draft().await.map(|()| !self.plans_from(catalog));
         } else if error.state.as_str().starts_with("42") {
             self.node.store.refresh().await?;

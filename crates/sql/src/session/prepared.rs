@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 
 use super::Session;
 use crate::driver::{Attempt, Executor};
+use crate::heavy::LIGHT_TEXT_BYTES;
 use crate::run::Arguments;
 use crate::statement::{Kind, Statement};
 use crate::system::Vocabulary;
@@ -90,13 +91,18 @@ impl Session {
         self.statements.domains.contains_key(statement)
     }
 
-    /// Rounds and checks the parameters that are of domains.
+    /// Rounds and checks the parameters that are of domains. On the serving thread, a slow check fails with `TOO_COSTLY`.
     pub fn apply_domains(&mut self, statement: &str, arguments: &mut Arguments) -> Result<()> {
         for (position, oid) in self.statements.domains.get(statement).cloned().unwrap_or_default() {
             let catalog = self.catalog().searched_by(Search { role: None, ..self.search() });
             let dropped =
                 || error!(UNDEFINED_OBJECT, "the type of parameter ${} has been dropped", position + 1);
             let (own, domain) = catalog.domains(Some(oid)).next().ok_or_else(dropped)?;
+            let checks = catalog
+                .domains(Some(oid))
+                .flat_map(|(_, own)| own.checks.iter().map(move |check| (own, check)));
+            let length: usize = checks.map(|(own, check)| check.sql(&catalog, &own.as_table()).len()).sum();
+            self.check_has_time(length > LIGHT_TEXT_BYTES || arguments.are_heavy())?;
             let (ty, cast) = (own.ty(), lg_syntax::expression(&format!("value::{}", own.sql(&catalog)))?);
             let cast = Vocabulary::beside(&catalog).scalar(
                 &mut Typer::default(),
@@ -104,10 +110,18 @@ impl Session {
                 &cast,
                 "parameters",
             )?;
+            self.check_has_time(cast.may_be_slow())?;
             let given = std::mem::take(&mut arguments.params[position]);
             let row = [given.cast(&ty.unlimited(), &ty, Coercion::Assignment, &arguments.context)?];
             let executor = Executor { session: self, attempt: &mut Attempt::default() };
             arguments.params[position] = executor.compute(&cast, arguments.over(&row))?;
+        }
+        Ok(())
+    }
+
+    fn check_has_time(&self, may_be_slow: bool) -> Result<()> {
+        if may_be_slow && !self.venue.is_heavy() {
+            return Err(error!(TOO_COSTLY, "a parameter's domain has a slow check"));
         }
         Ok(())
     }

@@ -13,13 +13,19 @@ impl Session {
     }
 
     pub(super) fn check_may_set_role(&self, role: Option<&str>) -> Result<()> {
-        if self.role != *self.chosen_role() || self.transaction.nesting.is_in_definer {
+        self.check_not_acting("role")?;
+        role.map_or(Ok(()), |role| self.check_may_become(&self.catalog(), role))
+    }
+
+    /// For a setting that goes by the login's rights, which another role's code must not borrow.
+    pub(super) fn check_not_acting(&self, setting: &str) -> Result<()> {
+        if self.transaction.nesting.is_in_definer {
             return Err(error!(
                 INSUFFICIENT_PRIVILEGE,
-                "cannot set parameter \"role\" while acting for another role"
+                "cannot set parameter \"{setting}\" while acting for another role"
             ));
         }
-        role.map_or(Ok(()), |role| self.check_may_become(&self.catalog(), role))
+        Ok(())
     }
 
     fn check_may_become(&self, catalog: &Catalog, role: &str) -> Result<()> {

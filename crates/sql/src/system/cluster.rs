@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::iter::repeat;
 
-use lg_catalog::Privilege;
+use lg_catalog::{Oid, Privilege};
 use lg_tablet::protocol::{LeaseHolder, LeaseInfo, ListLeases};
 use lg_types::cluster::TabletReport;
 use lg_types::{KeyRange, Result, Span, SqlState, TableId, TabletId};
@@ -38,6 +38,14 @@ pub(super) fn kind(holder: &LeaseHolder) -> &'static str {
 }
 
 impl Viewer {
+    /// Whether the schema is in the session's database, or in one that its role may connect to.
+    fn may_reach(&self, schema: Oid) -> bool {
+        let database =
+            self.catalog.schema_numbered(schema).and_then(|own| self.catalog.entry(own.database)?.access());
+        !self.catalog.hides(schema)
+            || database.is_some_and(|own| self.catalog.allows(&self.facts.role, own, Privilege::Connect))
+    }
+
     /// The name of each table and index, whether this role may see its keys, and their types.
     pub(super) fn storage(&self) -> BTreeMap<TableId, (String, bool, Vec<&Type>)> {
         let mut all = BTreeMap::from([(
@@ -45,8 +53,8 @@ impl Viewer {
             (label(&self.catalog, TableId::CATALOG), self.facts.superuser, Vec::new()),
         )]);
         for table in self.catalog.entries().filter_map(|entry| entry.table()) {
-            let readable =
-                self.catalog.check_privilege(&self.facts.role, &table.name, Privilege::Select).is_ok();
+            let readable = self.may_reach(table.name.schema)
+                && self.catalog.check_privilege(&self.facts.role, &table.name, Privilege::Select).is_ok();
             let types = Vec::from_iter(table.key.iter().map(|&at| &table.columns[at].ty));
             all.insert(table.id, (label(&self.catalog, table.id), readable, types));
             for index in &table.indexes {

@@ -172,6 +172,10 @@ impl System for Viewer {
         Vocabulary.may_name(catalog, written)
     }
 
+    fn caller(&self) -> Option<&str> {
+        Some(&self.facts.role)
+    }
+
     fn note_definition(&self) {
         self.names_definition.store(true, Relaxed);
     }

@@ -148,9 +148,10 @@ impl Executor<'_> {
         // The write then notices if a trigger has changed one of its rows.
         self.session.txn.hide_writes(triggers.interrupt());
         let work = async {
-            self.before_write(&triggers, Some(&triggers.table.access.owner)).await?;
+            let owner = &triggers.table.access.owner;
+            self.acting_for(owner)?.before_write(&triggers, Some(owner)).await?;
             let settled = self.change_children(rules, children, Some(triggers.clone())).await?;
-            self.after_write(&triggers).await.map(|()| settled)
+            self.acting_for(owner)?.after_write(&triggers).await.map(|()| settled)
         };
         let settled = work.await;
         self.session.txn.hide_writes(false);
@@ -195,11 +196,12 @@ impl Executor<'_> {
         self.session.venue.heavy_if(Expr::are_slow(writing.exprs())).await;
         self.session.txn.tighten_table_lock(writing.stored.storage()).await?;
 
+        let mut owner = self.acting_for(&table.access.owner)?;
         let (mut outcomes, mut number) = (Vec::new(), 0);
         while !children.is_empty() {
             let (mut edits, mut causes, all) = (Vec::new(), Vec::new(), std::mem::take(&mut children));
             for (rows_left, mut child) in (1..=all.len()).rev().zip(all) {
-                let Some((rule, parent)) = self.next_action(&mut child, rules).await? else {
+                let Some((rule, parent)) = owner.next_action(&mut child, rules).await? else {
                     outcomes.extend(
                         child.saved.map(|saved| Edit { old: Some((child.key, saved)), new: Some(child.row) }),
                     );
@@ -207,10 +209,10 @@ impl Executor<'_> {
                 };
                 let mut new = match rule.deletes() {
                     true => None,
-                    false => Some(self.acted_on(&child.row, rule, parent, &arguments, rows_left).await?),
+                    false => Some(owner.acted_on(&child.row, rule, parent, &arguments, rows_left).await?),
                 };
                 if let Some(triggers) = &writing.triggers
-                    && !self.before_row(triggers, Some(&child.row), new.as_deref_mut()).await?
+                    && !owner.before_row(triggers, Some(&child.row), new.as_deref_mut()).await?
                 {
                     children.push(child);
                     continue;
@@ -218,7 +220,7 @@ impl Executor<'_> {
                 let is_written = |at| rule.columns().contains(&at);
                 new.iter_mut().try_for_each(|row| writing.generate(row, is_written, &arguments.context))?;
                 if let Some(triggers) = &writing.triggers {
-                    self.after_row(triggers, Some(&child.row), new.as_deref()).await?;
+                    owner.after_row(triggers, Some(&child.row), new.as_deref()).await?;
                 }
                 causes.push(parent.turn.cause);
                 let Child { key, row: old, saved, turn, mut followed } = child;
@@ -228,7 +230,7 @@ impl Executor<'_> {
                     edits.push(Edit { old: Some((key, old)), new: None });
                     continue;
                 };
-                self.check(&writing, &row, &arguments)?;
+                owner.check(&writing, &row, &arguments)?;
                 for Rule { link, .. } in &*rules {
                     if link.reference_in(&row)? != link.reference_in(&old)? {
                         followed.extend(
@@ -236,20 +238,22 @@ impl Executor<'_> {
                         );
                     } else if link.key.oid == rule.link.key.oid
                         && !rule.only_respells(parent)
-                        && self.forbids_children(link, rule.action, parent)
+                        && owner.forbids_children(link, rule.action, parent)
                     {
                         // A default, or a new key that the child's type rounds, may be the very key that has gone.
-                        return Err(self.still_referenced(link, rule.action, &parent.values));
+                        return Err(owner.still_referenced(link, rule.action, &parent.values));
                     }
                 }
                 edits.push(Edit { old: Some((key.clone(), old)), new: Some(row.clone()) });
                 children.push(Child { key, row, saved: Some(saved), turn, followed });
             }
-            self.attempt.duties.wave = Some(Wave { number, causes });
-            self.note_parents(&writing.stored, &edits);
-            self.attempt.duties.note_children(&table, &edits);
+            owner.attempt.duties.wave = Some(Wave { number, causes });
+            owner.note_parents(&writing.stored, &edits);
+            owner.attempt.duties.note_children(&table, &edits);
             number += 1;
         }
+        // An error shows only the keys that the client may read.
+        drop(owner);
         // In one batch, so that they may trade keys as their parents did.
         self.write(&writing, &outcomes, &arguments).await?;
         self.attempt.duties.wave = None;

@@ -7,9 +7,10 @@ use lg_catalog::{Catalog, Oid, Role};
 use super::{Block, Transaction};
 use crate::call::SequenceMark;
 use crate::run::Deferred;
+use crate::session::configure::SavedSettings;
 use crate::session::overtaken::FirstReads;
 use crate::session::{Meanings, Session};
-use crate::settings::{Isolation, Settings};
+use crate::settings::Isolation;
 
 /// A session as it was at one moment, as far as it can go back there.
 pub struct Mark {
@@ -17,8 +18,7 @@ pub struct Mark {
     writes: Option<lg_txn::Savepoint>,
     deferred: Deferred,
     pending: crate::notify::Pending,
-    settings: Arc<Settings>,
-    changed_settings: Option<(Arc<Settings>, Arc<Settings>)>,
+    settings: SavedSettings,
     pub read_only: bool,
     // Only another attempt takes the rest back, since its client must see no trace of the first.
     rows_written: usize,
@@ -59,8 +59,7 @@ impl Session {
             writes: with_writes.then(|| self.txn.savepoint()),
             deferred: self.transaction.deferred.clone(),
             pending: self.transaction.pending.clone(),
-            settings: self.settings.clone(),
-            changed_settings: self.transaction.settings.clone(),
+            settings: self.save_settings(),
             read_only,
             rows_written,
             sequences: self.sequences.mark(),
@@ -147,12 +146,16 @@ impl Session {
         *read_only = mark.read_only;
         let Undo::Savepoint(savepoint) = undo else {
             (*started, *now, *level, *rows_written) = (true, mark.now, mark.level, mark.rows_written);
-            (self.settings, *changed_settings) = (mark.settings.clone(), mark.changed_settings.clone());
             self.sequences.return_to(&mark.sequences);
             self.notices.truncate(mark.notices);
             if let Undo::Transaction = undo {
                 (*has_run, *id, *pinned, *has_catalog_of_snapshot, *meanings, *first_reads) =
                     Default::default();
+            }
+            self.restore_settings(&mark.settings);
+            // A commit that failed has ended it.
+            if self.transaction.alarm.is_none() {
+                self.set_alarm();
             }
             return;
         };
@@ -173,8 +176,9 @@ impl Session {
             first_reads.clone_from(&savepoint.first_reads);
         }
         if let Some((_, lasting)) = changed_settings {
-            *lasting = mark.changed_settings.as_ref().map_or(&mark.settings, |(_, then)| then).clone();
-            self.replace_settings(mark.settings.clone().back_from(&self.settings));
+            let SavedSettings { present, changed } = &mark.settings;
+            *lasting = changed.as_ref().map_or(present, |(_, then)| then).clone();
+            self.replace_settings(present.clone().back_from(&self.settings));
         }
     }
 }
