@@ -85,13 +85,7 @@ impl Binder<'_> {
             }
         };
         // One query's rows can be the fields of the next, so the depth of expressions does not bound this.
-        if bound.ty.nesting() > Type::MAX_NESTING {
-            return Err(error!(
-                STATEMENT_TOO_COMPLEX,
-                "rows are nested more than {} deep",
-                Type::MAX_NESTING
-            ));
-        }
+        bound.ty.check_size()?;
         self.typer().narrow(bound)
     }
 

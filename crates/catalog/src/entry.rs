@@ -285,7 +285,7 @@ impl Entry {
     }
 
     /// Roles do not count, so that a full catalog keeps nobody from changing a password.
-    pub(crate) fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         // A column takes far more in memory than it does stored.
         let columns = match self {
             Entry::Table(table) => size_of_val(&table.columns[..]),

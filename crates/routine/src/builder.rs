@@ -1,6 +1,6 @@
 //! Collects a body's steps, and finds the variables that its SQL names.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lg_catalog::{Declared, Language, Precedence, Routine, Variables};
@@ -33,7 +33,7 @@ pub struct Builder {
 #[derive(Default)]
 pub struct Scope {
     pub label: Option<String>,
-    pub names: Vec<(String, Slot)>,
+    pub names: BTreeMap<String, Slot>,
 }
 
 /// What a statement has that may be a variable.
@@ -70,7 +70,7 @@ impl Builder {
     fn new(label: Option<String>) -> Builder {
         Builder {
             code: Code::default(),
-            scopes: vec![Scope { label, names: Vec::new() }],
+            scopes: vec![Scope { label, ..Scope::default() }],
             precedence: Precedence::Neither,
             returns_set: false,
             returns_nothing: true,
@@ -138,7 +138,7 @@ impl Builder {
     }
 
     pub fn add_name(&mut self, name: &str, slot: Slot) -> Slot {
-        self.scopes.last_mut().expect("a body has a scope").names.push((name.into(), slot));
+        self.scopes.last_mut().expect("a body has a scope").names.insert(name.into(), slot);
         slot
     }
 
@@ -152,7 +152,7 @@ impl Builder {
     pub fn find(&self, parts: &[String]) -> Option<Source> {
         let within = |scope: &Scope, parts: &[String]| {
             let (name, field) = parts.split_first().filter(|(_, field)| field.len() < 2)?;
-            let slot = scope.names.iter().rfind(|own| own.0 == *name)?.1;
+            let slot = *scope.names.get(name)?;
             Some(Source { slot, field: field.first().filter(|own| *own != "*").cloned() })
         };
         self.scopes.iter().rev().find_map(|scope| {
@@ -182,6 +182,7 @@ impl Builder {
     }
 
     fn sql(&mut self, text: String) -> Result<Sql> {
+        lg_memory::check()?;
         let mut mentions = Mentions::default();
         match lg_syntax::parse(&text) {
             Ok(Command::Data(data) | Command::Call(data) | Command::Explain { data, .. }) => {

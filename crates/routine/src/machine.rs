@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lg_catalog::Variables;
+use lg_catalog::{Oid, Variables};
 use lg_types::{Error, Result};
 use lg_value::{Context, Type, Value};
 
@@ -13,6 +13,15 @@ pub trait Machine: Send {
     async fn run(&mut self, request: Request<'_>) -> Result<Answer>;
 
     fn shape(&self, ty: &VariableType) -> Result<Shape>;
+
+    /// Fails if `ty` holds a row type that another transaction has changed since the call began. Rows go by position.
+    fn check_current(&self, ty: &Type) -> Result<()>;
+
+    /// The type of a [`Shape::relation`], if the call itself may have changed that.
+    fn altered_row(&self, relation: Oid) -> Option<Type>;
+
+    /// The [`Shape::rules`] of one of its columns.
+    fn field_rules(&self, relation: Oid, field: &str) -> Option<String>;
 
     fn context(&self) -> Context;
 
@@ -71,6 +80,8 @@ pub struct Shape {
     pub ty: Option<Type>,
     /// A type to cast each value to as well, which has rules that `ty` does not show, as a domain has.
     pub rules: Option<String>,
+    /// The table, view or composite type whose row it is.
+    pub relation: Option<Oid>,
 }
 
 #[derive(Clone, Copy)]
@@ -89,6 +100,6 @@ impl Answer {
 
 impl From<Type> for Shape {
     fn from(ty: Type) -> Shape {
-        Shape { ty: Some(ty), rules: None }
+        Shape { ty: Some(ty), ..Shape::default() }
     }
 }

@@ -195,11 +195,15 @@ impl<'a> Call<'a> {
         let mut shape = match ty {
             Declaration::Written(ty) => self.machine.shape(ty)?,
             Declaration::Like(Source { slot, field: None }) => self.cells[*slot].shape.clone(),
-            Declaration::Like(field) => self.read(field).ok_or_else(|| self.no_field(field))?.ty.into(),
+            Declaration::Like(source @ Source { slot, field: Some(field) }) => {
+                self.field_shape(*slot, field, &self.read(source).ok_or_else(|| self.no_field(source))?.ty)
+            }
             Declaration::Any => Shape::default(),
         };
         if let Some(element) = shape.ty.take_if(|ty| is_array && ty.element().is_none()) {
-            shape = element.array().into();
+            // Casts know no arrays of domains.
+            let rules = shape.rules.filter(|own| own.ends_with(')')).map(|own| own + "[]");
+            shape = Shape { rules, ..element.array().into() };
         }
         self.cells[slot] = Cell::new(shape, Value::Null);
         let value = match default {

@@ -3,7 +3,7 @@
 use lg_types::{Error, Result, error};
 use lg_value::{Coercion, Context, Fields, Type, Value};
 
-use crate::code::Source;
+use crate::code::{Slot, Source};
 use crate::run::Call;
 use crate::{Request, Shape, Wanted};
 
@@ -96,30 +96,57 @@ impl Call<'_> {
     }
 
     pub(crate) async fn fitted(&mut self, given: Typed, shape: &Shape) -> Result<Typed> {
-        let Some(ty) = shape.ty.clone() else { return Ok(given) };
-        let mut value = given.converted(&ty, &self.machine.context())?;
-        if let Some(rules) = &shape.rules {
-            let (text, types, values) = (&format!("SELECT $1::{rules}"), vec![ty.clone()], vec![value]);
-            let request = Request { text, number: None, variables: None, types, values, wanted: Wanted::All };
-            value = self.machine.run(request).await?.rows.concat().pop().into();
+        let Some(ty) = shape.ty.clone() else { return given.ty.check_size().map(|()| given) };
+        let is_other = given.ty != ty;
+        if is_other {
+            self.machine.check_current(&ty).and(self.machine.check_current(&given.ty))?;
         }
-        Ok(Typed { ty, value })
+        let mut value = given.converted(&ty, &self.machine.context())?;
+        // A row of the very type has come from the table, and one of NULLs from a query that found none.
+        if let (Some(relation), Type::Record(fields), Value::Array(values)) =
+            (shape.relation, &ty, &mut value)
+            && is_other
+            && !values.iter().all(Value::is_null)
+        {
+            for ((name, ty), value) in fields.names().zip(fields).zip(values) {
+                let rules = self.machine.field_rules(relation, &name);
+                *value = self.under(rules.as_deref(), ty, std::mem::take(value)).await?;
+            }
+        }
+        Ok(Typed { value: self.under(shape.rules.as_deref(), &ty, value).await?, ty })
+    }
+
+    async fn under(&mut self, rules: Option<&str>, ty: &Type, value: Value) -> Result<Value> {
+        let Some(rules) = rules else { return Ok(value) };
+        let (text, types, values) = (&format!("SELECT $1::{rules}"), vec![ty.clone()], vec![value]);
+        let request = Request { text, number: None, variables: None, types, values, wanted: Wanted::All };
+        Ok(self.machine.run(request).await?.rows.concat().pop().into())
+    }
+
+    /// That of a field of the variable in `slot`.
+    pub(crate) fn field_shape(&self, slot: Slot, field: &str, ty: &Type) -> Shape {
+        let rules = self.cells[slot].shape.relation.and_then(|own| self.machine.field_rules(own, field));
+        Shape { rules, ..ty.clone().into() }
     }
 
     pub(crate) async fn assign(&mut self, target: &Source, given: Typed) -> Result<()> {
-        let (context, cell) = (self.machine.context(), &mut self.cells[target.slot]);
         if let Some(field) = &target.field {
-            let Some((position, types)) = cell.held.position(field) else {
+            let Some((position, types)) = self.cells[target.slot].held.position(field) else {
                 return Err(self.no_field(target));
             };
-            let (value, width) = (given.converted(&types[position], &context)?, types.len());
+            let (shape, width) = (self.field_shape(target.slot, field, &types[position]), types.len());
+            let (value, cell) = (self.fitted(given, &shape).await?.value, &mut self.cells[target.slot]);
             let mut values = items_of(std::mem::take(&mut cell.held.value));
             values.resize(width, Value::Null);
             values[position] = value;
             cell.held.value = Value::Array(values);
             return Ok(());
         }
-        let (shape, variable) = (cell.shape.clone(), &self.code.variables[target.slot]);
+        let shape = &mut self.cells[target.slot].shape;
+        if let Some(ty) = shape.relation.and_then(|own| self.machine.altered_row(own)) {
+            shape.ty = Some(ty);
+        }
+        let (shape, variable) = (shape.clone(), &self.code.variables[target.slot]);
         let held = self.fitted(given, &shape).await?;
         if variable.not_null && held.value.is_null() {
             let name = &variable.name;
@@ -154,7 +181,8 @@ impl Call<'_> {
         let Type::Array(element) = &array.ty else {
             return Err(Error::unsupported(format_args!("assigning to a subscript of {}", array.ty)));
         };
-        let (mut items, value) = (items_of(array.value), given.converted(element, &context)?);
+        let value = self.fitted(given, &Type::clone(element).into()).await?.value;
+        let mut items = items_of(array.value);
         let place = match index.converted(&Type::Int4, &context)?.as_int() {
             None => return Err(error!(NULL_NOT_ALLOWED, "array subscript in assignment must not be null")),
             Some(MAX_ELEMENTS..) => {

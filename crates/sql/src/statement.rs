@@ -18,7 +18,7 @@ use crate::connection::Untold;
 use crate::heading::Heading;
 use crate::heavy::LIGHT_TEXT_BYTES;
 use crate::program::{Columns, Insert, Point, Program};
-use crate::resolve::with_renamed_labels;
+use crate::resolve::EnumLiterals;
 use crate::run::{Arguments, count_calls};
 use crate::session::{Meanings, Session};
 use crate::settings;
@@ -91,6 +91,15 @@ impl Statement {
 pub enum Kind {
     Planned(Planning),
     Utility(Command),
+    /// Only among a session's prepared statements.
+    Shelved(Box<Shelved>),
+}
+
+/// What it takes to plan a statement again, without the old catalog that its plan kept alive.
+pub struct Shelved {
+    labels: EnumLiterals,
+    /// That of its [`Literals`].
+    context: Option<Context>,
 }
 
 impl Kind {
@@ -102,6 +111,7 @@ impl Kind {
                 command,
                 Command::Empty | Command::Execute { .. } | Command::Fetch { .. } | Command::CopyFrom { .. }
             ),
+            Kind::Shelved(_) => false,
         }
     }
 }
@@ -369,19 +379,49 @@ impl Session {
 
     /// For a client that was told the columns of `old`.
     pub async fn prepare_again(&mut self, old: &Statement) -> Result<Arc<Statement>> {
-        let respelt = match &old.kind {
-            Kind::Planned(Planning { catalog, search, .. }) => {
-                with_renamed_labels(&old.text, &old.params, &catalog.searched_by(search.clone()), self).await
+        let (respelt, context) = match &old.kind {
+            Kind::Planned(planning) => {
+                let labels = self.labels_in(old, planning, Some(&self.catalog())).await;
+                (labels.respell(&old.text, &self.catalog()), old.literals().map(|read| &read.context))
             }
-            Kind::Utility(_) => None,
+            Kind::Shelved(own) => (own.labels.respell(&old.text, &self.catalog()), own.context.as_ref()),
+            Kind::Utility(_) => (None, None),
         };
         let text = respelt.as_deref().unwrap_or(&old.text);
-        let new = self.prepare_in(text, &old.params, old.literals().map(|read| &read.context)).await?;
+        let new = self.prepare_in(text, &old.params, context).await?;
         if same_result(new.columns.as_deref(), old.columns.as_deref()) {
             Ok(new)
         } else {
             Err(error!(RESULT_CHANGED, "cached plan must not change result type"))
         }
+    }
+
+    /// Looks for them only if an enum's labels may differ in the `new` catalog.
+    async fn labels_in(
+        &self,
+        statement: &Statement,
+        planning: &Planning,
+        new: Option<&Catalog>,
+    ) -> EnumLiterals {
+        let old = planning.catalog.searched_by(planning.search.clone());
+        if !EnumLiterals::may_change(&statement.text, &old, new) {
+            return EnumLiterals::default();
+        }
+        self.venue.heavy().await;
+        // A cancel must not pass for a statement that has none.
+        lg_memory::uncharged(|| EnumLiterals::of(&statement.text, &statement.params, &old))
+            .unwrap_or_default()
+    }
+
+    pub async fn shelved(&self, statement: Arc<Statement>) -> Arc<Statement> {
+        let Kind::Planned(planning) = &statement.kind else { return statement };
+        let labels = self.labels_in(&statement, planning, None).await;
+        let kind =
+            Kind::Shelved(Box::new(Shelved { labels, context: statement.literals().map(|own| own.context) }));
+        let Statement { text, shown, params, columns, tally, .. } = &*statement;
+        let (text, shown, params, columns, tally) =
+            (text.clone(), shown.clone(), params.clone(), columns.clone(), tally.clone());
+        Arc::new(Statement { text, shown, params, columns, kind, tally })
     }
 
     fn shares_plan_of(&self, text: &str) -> bool {

@@ -272,12 +272,28 @@ impl Type {
     pub const MAX_NESTING: u32 = 200;
 
     /// How many rows and arrays lie around its innermost value.
-    pub fn nesting(&self) -> u32 {
-        match self {
-            Type::Array(element) => 1 + element.nesting(),
-            Type::Record(fields) => 1 + fields.iter().map(Type::nesting).max().unwrap_or(0),
-            _ => 0,
+    /// Rows share their fields' types, so one that takes little memory may still be vast to copy, hash or compare.
+    const MAX_PARTS: usize = 50_000;
+
+    pub fn check_size(&self) -> lg_types::Result<()> {
+        if self.fits(Type::MAX_NESTING, &mut (0..Type::MAX_PARTS)) {
+            return Ok(());
         }
+        Err(lg_types::error!(
+            STATEMENT_TOO_COMPLEX,
+            "rows are nested more than {} deep, or have over {} fields in all",
+            Type::MAX_NESTING,
+            Type::MAX_PARTS
+        ))
+    }
+
+    fn fits(&self, depth: u32, room: &mut std::ops::Range<usize>) -> bool {
+        room.next().is_some()
+            && match self {
+                Type::Array(element) => depth > 0 && element.fits(depth - 1, room),
+                Type::Record(fields) => depth > 0 && fields.iter().all(|own| own.fits(depth - 1, room)),
+                _ => true,
+            }
     }
 
     /// It is `inner`, or has that among its elements or fields.

@@ -21,7 +21,7 @@ impl Parser<'_> {
         rule: impl FnOnce(&mut Self, Label) -> Result<()>,
     ) -> Result<Label> {
         let end = self.out.label();
-        self.out.scopes.push(Scope { label: label.clone(), names: Vec::new() });
+        self.out.scopes.push(Scope { label: label.clone(), ..Scope::default() });
         self.enclosing.push(Enclosing { label: label.clone(), start, end, depth: self.blocks });
         rule(self, end)?;
         self.enclosing.pop();
@@ -111,7 +111,7 @@ impl Parser<'_> {
 
     fn declaration(&mut self) -> Result<()> {
         let name = self.name()?;
-        if self.out.scopes.last().is_some_and(|scope| scope.names.iter().any(|own| own.0 == name)) {
+        if self.out.scopes.last().is_some_and(|scope| scope.names.contains_key(&name)) {
             return Err(error!(SYNTAX_ERROR, "duplicate declaration at or near \"{name}\""));
         } else if self.eat("alias for") {
             let missing = || error!(UNDEFINED_OBJECT, "\"{name}\" is an alias for no variable");

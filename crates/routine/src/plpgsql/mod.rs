@@ -111,6 +111,7 @@ impl<'a> Parser<'a> {
     }
 
     fn name(&mut self) -> Result<String> {
+        lg_memory::check()?;
         if self.sees_name() {
             placeless(lg_syntax::qualified_name(self.take())).map(|own| own.name)
         } else {

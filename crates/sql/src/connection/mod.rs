@@ -405,6 +405,9 @@ impl Connection {
         if !self.socket.queue(&mut self.writer) {
             self.flush().await?;
         }
+        if self.session.statements.lack_claim() {
+            seldom(|| self.session.claim_or_shelve()).await;
+        }
         self.session.venue.light().await;
         self.session.venue.awaits_statement();
         Ok(())
@@ -487,7 +490,7 @@ impl Connection {
         // A cached plan has not met this check.
         self.session.check_not_failed(statement.command())?;
         self.check_definitions(&statement).await?;
-        self.session.keep_statement(name, statement)?;
+        self.session.keep_statement(name, statement).await?;
         self.session.note_declared_types(name, oids);
         self.writer.parse_complete();
         self.parsed = Some(Untold::parsed(name, &self.writer));
@@ -520,7 +523,7 @@ impl Connection {
     async fn bind(&mut self, bind: Bind<'_>) -> Result<()> {
         let untold = self.parsed.take().filter(|untold| untold.is_bound_by(&bind, &self.writer));
         let statement = match self.session.statements.get(bind.statement) {
-            Some(parsed) if untold.is_some() => parsed.clone(),
+            Some(parsed) if untold.is_some() && !matches!(parsed.kind, Kind::Shelved(_)) => parsed.clone(),
             _ => self.named_statement(bind.statement).await?,
         };
         self.check_definitions(&statement).await?;
@@ -534,6 +537,9 @@ impl Connection {
         };
         let columns = self.columns_of(&statement);
         columns.iter().try_for_each(|columns| bind.result_formats.check_count(columns.len()))?;
+        if !bind.portal.is_empty() {
+            self.session.keep_catalog()?;
+        }
         self.session.portals.open(bind.portal, State::Bound(bound), columns, bind.result_formats, false)?;
         self.writer.bind_complete();
         (self.unstarted, self.unfinished) = (Some(bind.portal.into()), Some(statement));
@@ -551,6 +557,7 @@ impl Connection {
         let usual = match &statement.kind {
             Kind::Planned(planning) => self.session.reads_names_as(planning),
             Kind::Utility(command) => matches!(command, Command::Transaction(_)),
+            Kind::Shelved(_) => false,
         };
         if !usual || self.skipping || length > LIGHT_BYTES {
             return None;

@@ -185,6 +185,7 @@ impl Connection {
                 if !hold && self.session.is_outside_block() {
                     self.session.check_in_block("DECLARE CURSOR")?;
                 }
+                self.session.keep_catalog()?;
                 (bound.arguments.wanted, bound.arguments.is_left_open) = ((!hold).then_some(0), *hold);
                 let state = State::Running(self.execute_apart(bound, false).await?);
                 self.session.portals.open(

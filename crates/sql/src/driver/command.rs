@@ -88,7 +88,7 @@ impl Executor<'_> {
                 types.iter().try_for_each(|ty| crate::resolve::check_type_name(&catalog, ty))?;
                 let bases = types.iter().map(|ty| Ok(lg_query::data_type(ty, &catalog)?.unlimited()));
                 let statement = self.session.prepare(text, &bases.collect::<Result<Vec<_>>>()?).await?;
-                self.session.keep_statement(name, statement)?;
+                self.session.keep_statement(name, statement).await?;
                 let oids = types.iter().map(|ty| ty.name.user_type(&catalog).map_or(0, |own| own.oid));
                 self.session.note_declared_types(name, &Vec::from_iter(oids));
                 "PREPARE"
@@ -219,7 +219,9 @@ impl Executor<'_> {
         given: &[ast::Expr],
         explain: Option<ast::Explain>,
     ) -> Result<Bound<'static>> {
-        let kind = self.session.statements.get(name).map(|statement| &statement.kind);
+        self.session.transaction.check_not_failed()?;
+        let statement = self.session.named_statement(name).await?;
+        let kind = Some(&statement.kind);
         if kind.is_some_and(Kind::needs_connection) {
             return Err(Error::unsupported("EXECUTE of a COPY, DECLARE, FETCH, EXECUTE or empty statement"));
         }

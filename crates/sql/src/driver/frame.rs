@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lg_catalog::{Oid, Role};
+use lg_catalog::{Catalog, Oid, Role};
 
 use super::{Attempt, Executor, Host};
 use crate::activity::Activity;
@@ -77,6 +77,11 @@ impl<'a> Frame<'a> {
     pub fn run_as(self, role: &Role) -> Self {
         self.session.act_for(role);
         self
+    }
+
+    /// What its outer statement was planned from.
+    pub fn outer_catalog(&self) -> Arc<Catalog> {
+        self.outer.attempt.catalog.clone().unwrap_or_else(|| self.session.catalog())
     }
 
     pub fn into_host(self) -> Inner<'a> {

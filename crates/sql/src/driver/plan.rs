@@ -26,7 +26,7 @@ impl Planning {
 pub(super) fn plan_of<'a>(bound: &'a Bound) -> Result<&'a Planning> {
     match &bound.statement.kind {
         Kind::Planned(planning) => Ok(planning),
-        Kind::Utility(_) => Err(Error::internal("a statement lost its plan")),
+        _ => Err(Error::internal("a statement lost its plan")),
     }
 }
 

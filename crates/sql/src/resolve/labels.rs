@@ -1,45 +1,61 @@
 //! A prepared statement's enum literals keep their values when those are renamed.
 
-use lg_catalog::{Catalog, Definition, Entry};
+use lg_catalog::{Catalog, Definition, Entry, Oid};
 use lg_syntax::ast;
 use lg_value::Type;
 
 use super::Edits;
-use crate::session::Session;
 use crate::syntax::{self, Command};
 use crate::system::Vocabulary;
 
-/// The text that means in the session's catalog what `text` did in `old`. `None` if that is `text` itself.
-pub async fn with_renamed_labels(
-    text: &str,
-    params: &[Type],
-    old: &Catalog,
-    session: &Session,
-) -> Option<String> {
-    let new = &*session.catalog();
-    let labels = |ty: Type| ty.enumeration().map(|own| own.labels.clone());
-    let mut types = old.entries().filter_map(Entry::user_type).map(|own| own.ty());
-    types.find(|ty| labels(ty.clone()) != labels(new.refreshed(ty)))?;
-    session.venue.heavy().await;
-    let (Command::Data(data) | Command::Explain { data, .. } | Command::Declare { data, .. }) =
-        syntax::parse(text).ok()?
-    else {
-        return None;
-    };
-    let (typed, mut edits) = (Vocabulary::beside(old).literal_types(&data, params).ok()?, Edits::default());
-    let typed = std::collections::BTreeMap::from_iter(typed);
-    ast::each_expr(&*data, |expr| {
-        if let ast::Expr::Literal(ast::Literal::String(written), span) = expr
-            && let Some(ty) = typed.get(&span.start)
-            && let Some(of) = ty.enumeration().filter(|of| new.type_numbered(of.oid).is_some())
-            && let Ok(parts) = super::defined::label(written, ty, of, false)
-            && let label = (Definition { parts, ..Definition::default() })
-            && label.sql(old) != label.sql(new)
+/// Each with its place in the text, its type, its value, and how that was spelt.
+#[derive(Default)]
+pub struct EnumLiterals(Vec<(ast::Span, Oid, Definition, String)>);
+
+impl EnumLiterals {
+    /// Whether `text` may have one whose label differs in `new`, or else in some later catalog.
+    pub fn may_change(text: &str, old: &Catalog, new: Option<&Catalog>) -> bool {
+        let labels = |ty: &Type| ty.enumeration().map(|own| own.labels.clone());
+        let differs = |ty: Type| labels(&ty) != new.and_then(|new| labels(&new.refreshed(&ty)));
+        let is_string = |own: lg_syntax::Token| {
+            matches!(own.kind, lg_syntax::TokenKind::PlainString | lg_syntax::TokenKind::String)
+        };
+        old.entries().filter_map(Entry::user_type).map(|own| own.ty()).any(differs)
+            && lg_syntax::tokens(text).any(is_string)
+    }
+
+    pub fn of(text: &str, params: &[Type], catalog: &Catalog) -> Option<EnumLiterals> {
+        let (Command::Data(data) | Command::Explain { data, .. } | Command::Declare { data, .. }) =
+            syntax::parse(text).ok()?
+        else {
+            return None;
+        };
+        let (typed, mut all) = (Vocabulary::beside(catalog).literal_types(&data, params).ok()?, Vec::new());
+        let typed = std::collections::BTreeMap::from_iter(typed);
+        ast::each_expr(&*data, |expr| {
+            if let ast::Expr::Literal(ast::Literal::String(written), span) = expr
+                && let Some(ty) = typed.get(&span.start)
+                && let Some(of) = ty.enumeration()
+                && let Ok(parts) = super::defined::label(written, ty, of, false)
+            {
+                let label = Definition { parts, ..Definition::default() };
+                let spelling = label.sql(catalog);
+                all.push((*span, of.oid, label, spelling));
+            }
+        });
+        Some(EnumLiterals(all))
+    }
+
+    /// The text that means in `new` what `text` did. `None` if that is `text` itself.
+    pub fn respell(&self, text: &str, new: &Catalog) -> Option<String> {
+        let mut edits = Edits::default();
+        for (span, _, label, spelling) in self.0.iter().filter(|own| new.type_numbered(own.1).is_some()) {
             // The value itself is gone if the transaction that added it has rolled back.
-            && label.sql(new) != "''"
-        {
-            edits.replace(*span, label.parts);
+            if ![spelling, "''"].contains(&&*label.sql(new)) {
+                edits.replace(*span, label.parts.clone());
+            }
         }
-    });
-    (!edits.0.is_empty()).then(|| Definition { parts: edits.apply(text), ..Definition::default() }.sql(new))
+        (!edits.0.is_empty())
+            .then(|| Definition { parts: edits.apply(text), ..Definition::default() }.sql(new))
+    }
 }

@@ -22,7 +22,7 @@ use lg_value::typing::Typer;
 use lg_value::{Context, Expr, Kind, Type};
 
 pub use calls::check_calls;
-pub use labels::with_renamed_labels;
+pub use labels::EnumLiterals;
 pub use upgrade::upgrade;
 pub use usage::{check_type_name, check_written_names};
 

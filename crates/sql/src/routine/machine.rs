@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lg_catalog::{Catalog, Declared, Precedence, Variables};
+use lg_catalog::{Catalog, Declared, Oid, Precedence, Privilege, Variables};
 use lg_query::{Effect, TRANSITION_TABLE};
 use lg_routine::{Answer, Level, Machine, Request, Shape, VariableType, Wanted};
 use lg_syntax::ast;
@@ -11,6 +11,7 @@ use lg_value::{Context, Kind as ExprKind, Type, Value};
 use lg_wire::Severity;
 
 use super::Occasion;
+use super::row_types::RowTypes;
 use crate::call;
 use crate::driver::{self, Executor, Frame};
 use crate::heading::Heading;
@@ -32,6 +33,7 @@ pub struct Runner<'a> {
     /// By their numbers. The node has no plans for a transaction that has changed definitions.
     statements: HashMap<usize, Arc<Statement>>,
     occasion: Option<Occasion<'a>>,
+    row_types: RowTypes,
 }
 
 impl AsRef<[(String, Type)]> for Heading {
@@ -43,7 +45,8 @@ impl AsRef<[(String, Type)]> for Heading {
 impl<'a> Runner<'a> {
     pub fn new(frame: Frame<'a>, occasion: Option<Occasion<'a>>) -> Runner<'a> {
         let is_guarded = frame.session.transaction.nesting.catches;
-        Runner { frame, blocks: Vec::new(), is_guarded, statements: HashMap::default(), occasion }
+        let row_types = RowTypes::since(frame.outer_catalog());
+        Runner { frame, blocks: Vec::new(), is_guarded, statements: HashMap::default(), occasion, row_types }
     }
 
     /// A body can put what it has read into an error of any class, so that must not follow the loss of a lease.
@@ -126,6 +129,11 @@ impl<'a> Runner<'a> {
         inner.frame.executor().answer(&bound.statement, output, request.wanted).await
     }
 
+    fn check_usage(&self, object: Oid, catalog: &Catalog) -> Result<()> {
+        let schema = catalog.entry(object).map_or(0, |own| own.place().1);
+        catalog.check_schema(&self.frame.session.role, schema, Privilege::Usage)
+    }
+
     fn note_blocks(&mut self) {
         self.frame.session.transaction.nesting.catches = self.is_guarded || !self.blocks.is_empty();
     }
@@ -145,7 +153,7 @@ fn check_allowed(kind: &Kind, only_reads: Option<&str>) -> Result<()> {
             program.bodies().flat_map(|body| body.exprs()).any(|own| call::effect(own) == Effect::Leases),
         ),
         Kind::Utility(Command::Show(_)) => (None, false),
-        Kind::Utility(_) => (Some("a command"), false),
+        _ => (Some("a command"), false),
     };
     refuse([
         (kind.needs_connection(), "COPY, a cursor or a prepared statement in a function"),
@@ -208,7 +216,10 @@ impl Machine for Runner<'_> {
         let variables = self.add_transition_tables(&mut request);
         let request = Request { variables: variables.as_ref().or(request.variables), ..request };
         loop {
-            match self.attempt(&request).await {
+            let answer = self.attempt(&request).await;
+            self.row_types.follow(self.frame.session);
+            request.types.iter().try_for_each(|ty| self.row_types.check(ty))?;
+            match answer {
                 // Nothing has run yet, and nobody was promised the old columns.
                 Err(error) if error.state == SqlState::RESULT_CHANGED => self.statements.clear(),
                 answer => return answer.map_err(|error| Error { position: None, ..error }),
@@ -223,16 +234,44 @@ impl Machine for Runner<'_> {
             VariableType::Named(written) => match lg_query::declared_type(written, catalog)? {
                 Declared::BuiltIn(_) => {
                     let ty = lg_query::data_type(written, catalog)?;
-                    let rules = lg_bind::time_precision(written).filter(|_| !written.array);
-                    Ok(Shape { rules: rules.map(|digits| format!("{}({digits})", ty.name())), ty: Some(ty) })
+                    Ok(Shape { rules: rounding(&ty, lg_bind::time_precision(written)), ..ty.into() })
                 }
-                named => Ok(super::shape(&named, named.ty(catalog), catalog)),
+                named => {
+                    named.named().iter().try_for_each(|&oid| self.check_usage(oid, catalog))?;
+                    Ok(super::shape(&named, named.ty(catalog), catalog))
+                }
             },
             VariableType::OfColumn(name) => {
-                let (declared, ty) = column_type(name, catalog)?;
-                Ok(super::shape(&declared, Some(ty), catalog))
+                let (relation, row) = row_type(&table_of(name)?, catalog)?;
+                self.check_usage(relation, catalog)?;
+                let ty = lg_query::plan::expr::null(row).field(&name.name)?.ty;
+                Ok(Shape { rules: self.field_rules(relation, &name.name), ..ty.into() })
             }
-            VariableType::OfRow(name) => row_type(name, catalog).map(Shape::from),
+            VariableType::OfRow(name) => {
+                let (relation, row) = row_type(name, catalog)?;
+                self.check_usage(relation, catalog)?;
+                Ok(Shape { relation: Some(relation), ..row.into() })
+            }
+        }
+    }
+
+    fn check_current(&self, ty: &Type) -> Result<()> {
+        self.row_types.check(ty)
+    }
+
+    fn altered_row(&self, relation: Oid) -> Option<Type> {
+        self.row_types.altered(relation)
+    }
+
+    fn field_rules(&self, relation: Oid, field: &str) -> Option<String> {
+        let (session, catalog) = (&*self.frame.session, self.frame.session.catalog());
+        let table = catalog.entry(relation)?.table()?;
+        let column = table.visible().find(|(_, own)| own.name == field)?.1;
+        // A cast must name it. The table tests whatever is written to it in any case.
+        let domain = column.domain.and_then(|oid| catalog.type_numbered(oid));
+        match domain.filter(|own| self.check_usage(own.oid, &catalog).is_ok()) {
+            Some(domain) => Some(session.searched_catalog().qualified_sql(&domain.name)),
+            None => rounding(&column.ty, column.time_precision),
         }
     }
 
@@ -281,20 +320,32 @@ impl Machine for Runner<'_> {
     }
 }
 
-fn row_type(name: &ast::Name, catalog: &Catalog) -> Result<Type> {
-    let of_relation = || catalog.row_type(catalog.oid(&name.relation(catalog).ok()?)?);
-    let found = of_relation()
-        .or_else(|| Some(name.user_type(catalog)?.ty()).filter(|ty| matches!(ty, Type::Record(_))));
+/// As [`Shape::rules`].
+fn rounding(ty: &Type, time_precision: Option<u8>) -> Option<String> {
+    let brackets = if ty.element().is_some() { "[]" } else { "" };
+    Some(format!("{}({}){brackets}", ty.element().unwrap_or(ty).name(), time_precision?))
+}
+
+/// With the number of its table, view or composite type.
+fn row_type(name: &ast::Name, catalog: &Catalog) -> Result<(Oid, Type)> {
+    let of_relation =
+        || catalog.oid(&name.relation(catalog).ok()?).and_then(|oid| Some((oid, catalog.row_type(oid)?)));
+    let of_type = || name.user_type(catalog).map(|own| (own.oid, own.ty()));
+    let found = of_relation().or_else(of_type).filter(|(_, ty)| matches!(ty, Type::Record(_)));
     found.ok_or_else(|| lg_catalog::no_such_relation(&name.name))
+}
+
+fn table_of(column: &ast::Name) -> Result<ast::Name> {
+    let Some((table, qualifier)) = column.qualifier.split_last() else {
+        return Err(error!(UNDEFINED_OBJECT, "variable \"{column}\" does not exist"));
+    };
+    Ok(ast::Name { qualifier: qualifier.into(), ..ast::Name::new(table) })
 }
 
 /// `table.column%TYPE`, as it would be declared, and with its length or scale.
 pub fn column_type(name: &ast::Name, catalog: &Catalog) -> Result<(Declared, Type)> {
-    let Some((table, qualifier)) = name.qualifier.split_last() else {
-        return Err(error!(UNDEFINED_OBJECT, "variable \"{name}\" does not exist"));
-    };
-    let table = ast::Name { qualifier: qualifier.into(), ..ast::Name::new(table) };
-    let ty = lg_query::plan::expr::null(row_type(&table, catalog)?).field(&name.name)?.ty;
+    let table = table_of(name)?;
+    let ty = lg_query::plan::expr::null(row_type(&table, catalog)?.1).field(&name.name)?.ty;
     let stored = catalog.table(&table.relation(catalog)?).ok();
     let domain = stored.and_then(|own| own.columns[own.position(&name.name).ok()?].domain);
     let declared = match domain.or(ty.enumeration().map(|own| own.oid)) {

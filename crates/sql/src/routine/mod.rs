@@ -2,6 +2,7 @@
 
 mod machine;
 mod outer;
+mod row_types;
 mod snapshot;
 mod trigger;
 
@@ -71,7 +72,8 @@ impl Default for Bodies {
 fn shape(declared: &Declared, ty: Option<Type>, catalog: &Catalog) -> Shape {
     let domain =
         declared.named().and_then(|oid| catalog.type_numbered(oid)).filter(|own| own.domain().is_some());
-    Shape { ty, rules: domain.map(|own| catalog.qualified_sql(&own.name)) }
+    let relation = declared.named().filter(|_| matches!(ty, Some(Type::Record(_))));
+    Shape { ty, rules: domain.map(|own| catalog.qualified_sql(&own.name)), relation }
 }
 
 impl Executor<'_> {

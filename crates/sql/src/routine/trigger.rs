@@ -274,7 +274,8 @@ impl Executor<'_> {
                 (Type::Int4, Value::Int(given.len() as i64)),
                 (Type::Text.array(), (!given.is_empty()).then_some(given).into()),
             ];
-            let arguments = arguments.map(|(ty, value)| (Shape::from(ty), Some(value))).into();
+            let mut arguments = Vec::from(arguments.map(|(ty, value)| (Shape::from(ty), Some(value))));
+            arguments[..2].iter_mut().for_each(|(row, _)| row.relation = Some(table.oid));
             let returns =
                 if rule.is_before && rule.is_for_rows { ty.clone().into() } else { Shape::default() };
             let named = [&rule.old_table, &rule.new_table].into_iter().zip(written.into_iter().flatten());

@@ -161,6 +161,7 @@ impl Session {
                 let catalog = self.node.store.updated(&mut self.txn, &old).await?;
                 self.transaction.pinned = Some((catalog.clone(), catalog.version));
             }
+            self.keep_catalog()?;
             self.transaction.has_catalog_of_snapshot = true;
         }
         Ok(())

@@ -5,6 +5,7 @@ mod answers;
 mod configure;
 mod exported;
 mod granted;
+mod kept;
 mod leased;
 mod limits;
 mod meanings;
@@ -24,6 +25,7 @@ use lg_types::{Error, Result, SqlState, error};
 use lg_value::Context;
 use lg_wire::Severity;
 
+pub use kept::KeptCatalogs;
 pub use leased::needs_lease;
 pub use meanings::{Meanings, may_meet_later_rows};
 pub use portal::{Portal, Portals, Promise, State};
@@ -259,7 +261,7 @@ impl Session {
         }
     }
 
-    pub fn keep_statement(&mut self, name: &str, statement: Arc<Statement>) -> Result<()> {
+    pub async fn keep_statement(&mut self, name: &str, statement: Arc<Statement>) -> Result<()> {
         if !name.is_empty() && self.statements.get(name).is_some() {
             return Err(error!(DUPLICATE_STATEMENT, "prepared statement \"{name}\" already exists"));
         } else if self.statements.count() >= MAX_NAMED {
@@ -270,7 +272,7 @@ impl Session {
         } else if !name.is_empty() {
             lg_memory::check_holdings()?;
         }
-        self.statements.insert(name, statement);
+        self.put_statement(name, statement).await;
         Ok(())
     }
 
@@ -278,11 +280,13 @@ impl Session {
     pub async fn named_statement(&mut self, name: &str) -> Result<Arc<Statement>> {
         let missing = || error!(INVALID_STATEMENT_NAME, "prepared statement \"{name}\" does not exist");
         let statement = self.statements.get(name).ok_or_else(missing)?.clone();
-        if !matches!(&statement.kind, Kind::Planned(planning) if !self.reads_names_as(planning)) {
-            return Ok(statement);
+        match &statement.kind {
+            Kind::Planned(planning) if self.reads_names_as(planning) => return Ok(statement),
+            Kind::Utility(_) => return Ok(statement),
+            Kind::Planned(_) | Kind::Shelved(_) => {}
         }
         let statement = Box::pin(self.prepare_again(&statement)).await?;
-        self.statements.insert(name, statement.clone());
+        self.put_statement(name, statement.clone()).await;
         Ok(statement)
     }
 

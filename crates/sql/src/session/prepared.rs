@@ -2,9 +2,9 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
-use lg_catalog::{Oid, Search};
+use lg_catalog::{Catalog, Oid, Search};
 use lg_threads::prefetch::Lines;
 use lg_types::{Result, error};
 use lg_value::Coercion;
@@ -12,8 +12,9 @@ use lg_value::typing::Typer;
 use smallvec::SmallVec;
 
 use super::Session;
+use super::kept::Kept;
 use crate::driver::{Attempt, Executor};
-use crate::heavy::LIGHT_TEXT_BYTES;
+use crate::heavy::{LIGHT_ROWS, LIGHT_TEXT_BYTES};
 use crate::run::Arguments;
 use crate::statement::{Kind, Statement};
 use crate::system::Vocabulary;
@@ -27,6 +28,10 @@ pub struct Prepared {
     all: Vec<(Name, Arc<Statement>)>,
     /// The parameters that are of domains, with their positions. A plan knows only their base types.
     domains: BTreeMap<String, Vec<(usize, Oid)>>,
+    /// What the last plan was made from. The others are of the same, or are shelved.
+    catalog: Weak<Catalog>,
+    claim: Option<Arc<Kept>>,
+    lack_claim: bool,
 }
 
 type Name = SmallVec<[u8; 24]>;
@@ -45,7 +50,20 @@ impl Prepared {
         Some(&self.all[self.position(name).ok()?].1)
     }
 
+    /// Whether [`Session::claim_or_shelve`] is due.
+    pub fn lack_claim(&self) -> bool {
+        self.lack_claim
+    }
+
+    fn new_catalog_of<'a>(&self, statement: &'a Statement) -> Option<&'a Arc<Catalog>> {
+        let Kind::Planned(planning) = &statement.kind else { return None };
+        Some(&planning.catalog).filter(|own| Arc::as_ptr(own) != self.catalog.as_ptr())
+    }
+
     pub fn insert(&mut self, name: &str, statement: Arc<Statement>) {
+        if let Some(catalog) = self.new_catalog_of(&statement) {
+            (self.catalog, self.claim, self.lack_claim) = (Arc::downgrade(catalog), None, true);
+        }
         match self.position(name) {
             Ok(position) => self.all[position].1 = statement,
             Err(position) => self.all.insert(position, (name.as_bytes().into(), statement)),
@@ -74,6 +92,34 @@ impl Statement {
 }
 
 impl Session {
+    pub(super) async fn put_statement(&mut self, name: &str, statement: Arc<Statement>) {
+        let is_new = self.statements.new_catalog_of(&statement).is_some();
+        self.statements.insert(name, statement);
+        if is_new {
+            Box::pin(self.shelve_others()).await;
+        }
+    }
+
+    /// Comes before the session idles, since the catalog of its plans may then grow old.
+    pub async fn claim_or_shelve(&mut self) {
+        self.statements.claim = self.statements.catalog.upgrade().and_then(|own| self.claim(&own));
+        if self.statements.claim.is_none() {
+            self.statements.catalog = Weak::new();
+        }
+        self.shelve_others().await;
+        self.statements.lack_claim = false;
+    }
+
+    async fn shelve_others(&mut self) {
+        for place in 0..self.statements.all.len() {
+            let statement = self.statements.all[place].1.clone();
+            if self.statements.new_catalog_of(&statement).is_some() {
+                self.venue.heavy_if(place >= LIGHT_ROWS || statement.text.len() > LIGHT_TEXT_BYTES).await;
+                self.statements.all[place].1 = self.shelved(statement).await;
+            }
+        }
+    }
+
     pub fn domains_among(&self, types: &[Oid]) -> Vec<(usize, Oid)> {
         let is_domain =
             |oid| oid >= lg_catalog::FIRST_OID && self.catalog().domains(Some(oid)).next().is_some();

@@ -70,6 +70,8 @@ pub struct Transaction {
     /// A catalog no newer than its snapshot, in which a later index or table would seem empty. With it goes
     /// the version that its rights are from.
     pub(super) pinned: Option<(Arc<Catalog>, u64)>,
+    /// See [`Session::keep_catalog`].
+    pub(super) kept: Vec<Arc<super::kept::Kept>>,
     /// `pinned` is known to be no older than its snapshot, either.
     pub(super) has_catalog_of_snapshot: bool,
     /// What its statements have relied on: their views, and more if it is SERIALIZABLE.

@@ -139,6 +139,7 @@ impl Session {
             first_feed_storage: _,
             publishes_first_rows: _,
             alarm: _,
+            kept: _,
         } = &mut self.transaction;
         mark.writes.iter().for_each(|&savepoint| self.txn.rollback_to(savepoint));
         deferred.clone_from(&mark.deferred);

@@ -1,0 +1,96 @@
+"""Every route to a function obeys the latest rights and bodies, as in PostgreSQL, and leaves role and settings alone."""
+
+import itertools
+
+import pytest
+from twins import assert_alike
+
+FUNCTIONS = {
+    "inlined": "LANGUAGE sql AS $$ SELECT '{}' $$",
+    "called": "LANGUAGE plpgsql AS $$ BEGIN PERFORM 1; RETURN '{}' || current_user; END $$",
+    "definer": "SECURITY DEFINER LANGUAGE sql AS $$ SELECT '{}' || v FROM public.private $$",
+}
+REVOKE = "REVOKE EXECUTE ON FUNCTION f FROM PUBLIC"
+CHANGES = {
+    "revoked": [REVOKE],
+    "dropped": [REVOKE, "DROP FUNCTION f"],
+    "replaced": ["CREATE OR REPLACE {new}", "ALTER FUNCTION f OWNER TO bob"],
+    "made again": ["DROP FUNCTION f", "CREATE {new}"],
+    "granted to a group": [REVOKE, "GRANT EXECUTE ON FUNCTION f TO bob", "GRANT bob TO ann"],
+}
+LEVELS = ["READ COMMITTED", "REPEATABLE READ"]
+OWN = "CREATE TEMP TABLE own AS SELECT 1 AS a"
+# The last statement of each shows what the function gave.
+ROUTES = [
+    ["SELECT f()"],
+    ["SELECT * FROM f()"],
+    ["EXECUTE prepared"],
+    ["EXECUTE echo(f())"],
+    ["SELECT outer_sql()"],
+    ["SELECT outer_block()"],
+    ["DO $$ BEGIN RAISE division_by_zero USING MESSAGE = f(); END $$"],
+    ["DO $$ DECLARE v text := f(); BEGIN INSERT INTO log VALUES (v); END $$", "TABLE log"],
+    ["DO $$ BEGIN EXECUTE 'INSERT INTO log SELECT $1' USING f(); END $$", "TABLE log"],
+    ["CALL save(f())", "TABLE log"],
+    ["DECLARE c CURSOR FOR SELECT f()", "FETCH c"],
+    ["MERGE INTO log USING (SELECT 1) s ON false WHEN NOT MATCHED THEN INSERT VALUES (f())", "TABLE log"],
+    ["CREATE TEMP TABLE own AS SELECT f()", "TABLE own"],
+    ["CREATE TEMP TABLE own (a int, b text DEFAULT f())", "INSERT INTO own VALUES (1) RETURNING *"],
+    ["CREATE TEMP TABLE own (a int, b text DEFAULT f())", "INSERT INTO own VALUES (1, 'given') RETURNING *"],
+    ["CREATE TEMP TABLE own (b text DEFAULT f()); INSERT INTO own VALUES ('')", "UPDATE own SET b = DEFAULT", "TABLE own"],
+    [OWN, "ALTER TABLE own ADD b text DEFAULT f()", "TABLE own"],
+    [OWN, "ALTER TABLE own ALTER a TYPE text USING f()", "TABLE own"],
+]
+SETUP = """CREATE TABLE private AS SELECT 'hidden' AS v ¦ CREATE TABLE log (v text) ¦ GRANT ALL ON log TO ann
+    ¦ GRANT SELECT ON private TO bob ¦ CREATE {old} ¦ CREATE FUNCTION outer_sql() RETURNS text LANGUAGE sql AS 'SELECT f()'
+    ¦ CREATE FUNCTION outer_block() RETURNS text LANGUAGE plpgsql AS 'BEGIN PERFORM 1; RETURN f(); END'
+    ¦ CREATE PROCEDURE save(v text) LANGUAGE sql AS 'INSERT INTO log VALUES (v)'
+    ¦ ann> PREPARE prepared AS SELECT f() ¦ ann> PREPARE echo(text) AS SELECT $1 ¦ ann> EXECUTE prepared"""
+
+
+def steps(kind, change, level):
+    """Each route is in turn the first to meet the change."""
+    old, new = (f"FUNCTION f() RETURNS text {FUNCTIONS[kind].format(word)}" for word in ("old", "new"))
+    yield " ".join(SETUP.format(old=old).split())
+    for route in ROUTES:
+        yield from (f"ann> BEGIN ISOLATION LEVEL {level}", "ann> TABLE log")
+        yield "; ".join(CHANGES[change]).format(new=new)
+        yield from (f"ann> {sql}" for sql in route)
+        yield "ann> ROLLBACK"
+        yield f"DROP FUNCTION IF EXISTS f; REVOKE bob FROM ann; CREATE {old}"
+
+
+@pytest.mark.parametrize(("kind", "change"), list(itertools.product(FUNCTIONS, CHANGES)))
+def test_routes_obey_a_change(kind, change, url, postgres_url):
+    assert_alike(" ¦ ".join(steps(kind, change, "REPEATABLE READ")), url, postgres_url)
+
+
+OWNERS = """GRANT CREATE ON SCHEMA public TO ann ¦ CREATE TABLE parent (id int PRIMARY KEY) ¦ GRANT ALL ON parent TO ann
+    ¦ INSERT INTO parent VALUES (1), (2), (3) ¦ ann> CREATE SEQUENCE s START 3 ¦ ann> CREATE TABLE seen (who text)
+    ¦ ann> CREATE FUNCTION note() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+        INSERT INTO public.seen VALUES (current_user); RETURN true; END $$
+    ¦ ann> CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM note(); RETURN coalesce(NEW, OLD); END'
+    ¦ ann> CREATE TABLE child (id int DEFAULT nextval('s') REFERENCES parent ON DELETE {action} ON UPDATE {action},
+        CHECK (current_user = 'ann'))
+    ¦ ann> INSERT INTO child VALUES (1)
+    ¦ ann> CREATE TRIGGER t {when} UPDATE OR DELETE ON child FOR EACH {each} WHEN (current_user = 'ann' AND {condition})
+        EXECUTE FUNCTION pass()
+    ¦ GRANT ALL ON parent TO bob ¦ bob> DELETE FROM parent WHERE id = 1 ¦ TABLE child ¦ TABLE seen
+    ¦ bob> SELECT current_user::text"""
+
+
+@pytest.mark.parametrize("action", ["CASCADE", "SET NULL", "SET DEFAULT"])
+@pytest.mark.parametrize(("when", "each"), list(itertools.product(["BEFORE", "AFTER"], ["ROW", "STATEMENT"])))
+def test_an_action_runs_as_its_tables_owner(action, when, each, url, postgres_url):
+    script = OWNERS.format(action=action, when=when, each=each, condition="note()" if when == "BEFORE" else "true")
+    assert_alike(" ".join(script.split()), url, postgres_url)
+
+
+def test_role_and_settings_come_back(url, postgres_url):
+    changes = ["SET ROLE bob", "SET LOCAL ROLE bob", "PERFORM set_config('role', 'bob', false)", "SET search_path = x"]
+    script = ["GRANT bob TO ann", "CREATE TABLE t (n int)", "GRANT ALL ON t TO ann, bob"]
+    errors = ["serialization_failure", "deadlock_detected"]
+    for change, error, first in itertools.product(changes, errors, ["NULL", "INSERT INTO public.t VALUES (1)"]):
+        script += [f"ann> DO $$ BEGIN {first}; {change}; RAISE {error}; END $$"]
+        script += ["ann> SELECT current_user::text, current_setting('role'), current_setting('search_path')"]
+    assert_alike(" ¦ ".join(script), url, postgres_url)
