@@ -37,7 +37,11 @@ ROUTES = [
     ["CREATE TEMP TABLE own AS SELECT f()", "TABLE own"],
     ["CREATE TEMP TABLE own (a int, b text DEFAULT f())", "INSERT INTO own VALUES (1) RETURNING *"],
     ["CREATE TEMP TABLE own (a int, b text DEFAULT f())", "INSERT INTO own VALUES (1, 'given') RETURNING *"],
-    ["CREATE TEMP TABLE own (b text DEFAULT f()); INSERT INTO own VALUES ('')", "UPDATE own SET b = DEFAULT", "TABLE own"],
+    [
+        "CREATE TEMP TABLE own (b text DEFAULT f()); INSERT INTO own VALUES ('')",
+        "UPDATE own SET b = DEFAULT",
+        "TABLE own",
+    ],
     [OWN, "ALTER TABLE own ADD b text DEFAULT f()", "TABLE own"],
     [OWN, "ALTER TABLE own ALTER a TYPE text USING f()", "TABLE own"],
 ]

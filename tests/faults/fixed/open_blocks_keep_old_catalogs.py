@@ -37,7 +37,11 @@ def main(c):
         answer(reader, "TABLE missing")
         holder = cursors if i % 3 == 2 else login(c, 3, "ann")
         holders.append(holder)
-        keeps = ["BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t", "PREPARE p AS TABLE t", f"DECLARE c{i} CURSOR FOR TABLE t"]
+        keeps = [
+            "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t",
+            "PREPARE p AS TABLE t",
+            f"DECLARE c{i} CURSOR FOR TABLE t",
+        ]
         if holder is cursors:
             answer(holder, "ROLLBACK TO s" if holder.info.transaction_status.name == "INERROR" else "SAVEPOINT s")
         refused += answer(holder, "TABLE t" if CONTROL else keeps[i % 3]) not in ("ok", [])

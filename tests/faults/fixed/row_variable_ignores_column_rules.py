@@ -4,13 +4,14 @@ import os
 import sys
 
 import psycopg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 CONTROL = bool(os.environ.get("CONTROL"))
 TIME = "'2027-01-01 00:00:01'" if CONTROL else "'2027-01-01 00:00:00.6'"
 AMOUNT = "(-5)::positive" if CONTROL else "-5"
 
-with cluster("--memory-mib 256 --row-cache-mib 16") as c, psycopg.connect(c.url(1), autocommit=True) as db:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.connect(c.url(1), autocommit=True) as db:
     db.execute(f"""CREATE DOMAIN positive AS int CHECK (VALUE > 0);
         CREATE TABLE events (id int PRIMARY KEY, at timestamp(0), label text, amount positive);
         CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
