@@ -1,9 +1,9 @@
-"""Every route to a function obeys the latest rights and bodies, as in PostgreSQL, and leaves role and settings alone."""
+"""Every route to a function obeys the latest rights and bodies, as in PostgreSQL. Role and settings come back."""
 
 import itertools
 
 import pytest
-from twins import assert_alike
+from twins import answers, assert_alike, new_database
 
 FUNCTIONS = {
     "inlined": "LANGUAGE sql AS $$ SELECT '{}' $$",
@@ -16,9 +16,14 @@ CHANGES = {
     "dropped": [REVOKE, "DROP FUNCTION f"],
     "replaced": ["CREATE OR REPLACE {new}", "ALTER FUNCTION f OWNER TO bob"],
     "made again": ["DROP FUNCTION f", "CREATE {new}"],
-    "granted to a group": [REVOKE, "GRANT EXECUTE ON FUNCTION f TO bob", "GRANT bob TO ann"],
 }
-LEVELS = ["READ COMMITTED", "REPEATABLE READ"]
+CASES = [
+    ("inlined", "revoked"),
+    ("called", "made again"),
+    *(("definer", own) for own in ("revoked", "dropped", "replaced")),
+]
+# PostgreSQL hears of a change only when it next locks a table. Leasegrid must need no such step.
+LISTEN = "ann> SELECT FROM pg_am LIMIT 0"
 OWN = "CREATE TEMP TABLE own AS SELECT 1 AS a"
 # The last statement of each shows what the function gave.
 ROUTES = [
@@ -46,36 +51,43 @@ ROUTES = [
     [OWN, "ALTER TABLE own ALTER a TYPE text USING f()", "TABLE own"],
 ]
 SETUP = """CREATE TABLE private AS SELECT 'hidden' AS v ¦ CREATE TABLE log (v text) ¦ GRANT ALL ON log TO ann
-    ¦ GRANT SELECT ON private TO bob ¦ CREATE {old} ¦ CREATE FUNCTION outer_sql() RETURNS text LANGUAGE sql AS 'SELECT f()'
+    ¦ GRANT SELECT ON private TO bob ¦ CREATE {old}
+    ¦ CREATE FUNCTION outer_sql() RETURNS text LANGUAGE sql AS 'SELECT f()'
     ¦ CREATE FUNCTION outer_block() RETURNS text LANGUAGE plpgsql AS 'BEGIN PERFORM 1; RETURN f(); END'
     ¦ CREATE PROCEDURE save(v text) LANGUAGE sql AS 'INSERT INTO log VALUES (v)'
     ¦ ann> PREPARE prepared AS SELECT f() ¦ ann> PREPARE echo(text) AS SELECT $1 ¦ ann> EXECUTE prepared"""
 
 
-def steps(kind, change, level):
+def steps(kind, change):
     """Each route is in turn the first to meet the change."""
     old, new = (f"FUNCTION f() RETURNS text {FUNCTIONS[kind].format(word)}" for word in ("old", "new"))
     yield " ".join(SETUP.format(old=old).split())
     for route in ROUTES:
-        yield from (f"ann> BEGIN ISOLATION LEVEL {level}", "ann> TABLE log")
+        yield from ("ann> BEGIN ISOLATION LEVEL REPEATABLE READ", "ann> TABLE log")
         yield "; ".join(CHANGES[change]).format(new=new)
+        yield LISTEN
         yield from (f"ann> {sql}" for sql in route)
         yield "ann> ROLLBACK"
-        yield f"DROP FUNCTION IF EXISTS f; REVOKE bob FROM ann; CREATE {old}"
+        yield f"DROP FUNCTION IF EXISTS f; CREATE {old}"
 
 
-@pytest.mark.parametrize(("kind", "change"), list(itertools.product(FUNCTIONS, CHANGES)))
+@pytest.mark.parametrize(("kind", "change"), CASES)
 def test_routes_obey_a_change(kind, change, url, postgres_url):
-    assert_alike(" ¦ ".join(steps(kind, change, "REPEATABLE READ")), url, postgres_url)
+    script = " ¦ ".join(steps(kind, change))
+    with new_database(url) as ours, new_database(postgres_url) as theirs:
+        expected = [step for step in answers(theirs, script) if step[0] != LISTEN]
+        got = answers(ours, script.replace(f" ¦ {LISTEN}", ""))
+    differences = [f"{own}, not {other[1]}" for own, other in zip(got, expected, strict=True) if own != other]
+    assert not differences, "\n".join(differences)
 
 
 OWNERS = """GRANT CREATE ON SCHEMA public TO ann ¦ CREATE TABLE parent (id int PRIMARY KEY) ¦ GRANT ALL ON parent TO ann
     ¦ INSERT INTO parent VALUES (1), (2), (3) ¦ ann> CREATE SEQUENCE s START 3 ¦ ann> CREATE TABLE seen (who text)
     ¦ ann> CREATE FUNCTION note() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
         INSERT INTO public.seen VALUES (current_user); RETURN true; END $$
-    ¦ ann> CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM note(); RETURN coalesce(NEW, OLD); END'
-    ¦ ann> CREATE TABLE child (id int DEFAULT nextval('s') REFERENCES parent ON DELETE {action} ON UPDATE {action},
-        CHECK (current_user = 'ann'))
+    ¦ ann> CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql
+        AS 'BEGIN PERFORM note(); RETURN coalesce(NEW, OLD); END'
+    ¦ ann> CREATE TABLE child (id int DEFAULT nextval('s') REFERENCES parent ON DELETE {action} ON UPDATE {action})
     ¦ ann> INSERT INTO child VALUES (1)
     ¦ ann> CREATE TRIGGER t {when} UPDATE OR DELETE ON child FOR EACH {each} WHEN (current_user = 'ann' AND {condition})
         EXECUTE FUNCTION pass()

@@ -1,5 +1,5 @@
-"""One session replaces a temporary table's comment of 16 MiB, 45 times. After each, a new session at another node opens a
-snapshot or prepares a statement, or an old one opens a cursor. That node's budget is 256 MiB, so it must refuse something or
+"""One session replaces a temporary table's comment of 16 MiB, 45 times. After each, a new session on node 3 opens a
+snapshot or prepares a statement, or an old one opens a cursor. That node has 256 MiB, so it must refuse or
 free the old definitions. CONTROL=1 only reads."""
 
 import os

@@ -26,6 +26,8 @@ use crate::heavy::LIGHT_TEXT_BYTES;
 
 /// Each level takes stack for a whole statement.
 const MAX_DEPTH: usize = 200;
+/// The threads that serve sessions have a quarter of the stack that the others do.
+const LIGHT_DEPTH: usize = 32;
 const CACHE_BYTES: u64 = 16 << 20;
 const CODE_BYTES_PER_CHARACTER: usize = 16;
 
@@ -177,6 +179,7 @@ impl Executor<'_> {
         if self.session.transaction.nesting.depth == MAX_DEPTH {
             return Err(error!(STATEMENT_TOO_COMPLEX, "functions are nested more than {MAX_DEPTH} deep"));
         }
+        self.session.venue.heavy_if(self.session.transaction.nesting.depth >= LIGHT_DEPTH).await;
         // Undoing a block would forget the leases that the caller's writes still owe.
         let patience = self.session.patience();
         self.session.txn.take_owed(patience).await?;
