@@ -47,6 +47,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use lg_catalog::Table;
 use lg_rows::{ColumnBounds, ScanPart, Stretch};
 use lg_types::{Key, KeyRange, Result, TableId};
@@ -130,24 +131,24 @@ impl Query {
 }
 
 /// What one statement sees. It stays pinned for as long as this lives.
-#[async_trait::async_trait]
+// Not `async_trait`, whose bounds on lifetimes keep the compiler from caching its proofs of `Send`. That costs minutes.
 pub trait Snapshot: Send + Sync + 'static {
     /// Tablet by tablet, with parts for about so many `files` at most. Rows outside `bounds` may be left out.
-    async fn survey(
-        &self,
-        table: &Table,
-        range: &KeyRange,
-        bounds: &[ColumnBounds],
+    fn survey<'f>(
+        &'f self,
+        table: &'f Table,
+        range: &'f KeyRange,
+        bounds: &'f [ColumnBounds],
         files: usize,
-    ) -> Result<Vec<Stretch>>;
+    ) -> BoxFuture<'f, Result<Vec<Stretch>>>;
 
     /// All the parts of a range that has been surveyed.
-    async fn plan_scan(
-        &self,
-        table: &Table,
-        range: &KeyRange,
-        bounds: &[ColumnBounds],
-    ) -> Result<Vec<ScanPart>>;
+    fn plan_scan<'f>(
+        &'f self,
+        table: &'f Table,
+        range: &'f KeyRange,
+        bounds: &'f [ColumnBounds],
+    ) -> BoxFuture<'f, Result<Vec<ScanPart>>>;
 
     /// The transaction's own writes from before the statement, sorted by key. `None` deletes.
     fn unsaved_writes(&self, table: TableId, range: &KeyRange) -> Vec<(Key, Option<Row>)>;

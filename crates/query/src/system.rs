@@ -1,5 +1,6 @@
 //! What a query may use besides stored tables: tables and functions that the gateway computes.
 
+use futures::future::BoxFuture;
 use lg_bind::{Argument, Scope};
 use lg_syntax::ast;
 use lg_types::{Error, Result};
@@ -7,13 +8,13 @@ use lg_value::typing::Typer;
 use lg_value::{Expr, Kind, Type, Value};
 
 /// The system catalogs and session functions of one connection. Only the gateway ever calls it.
-#[async_trait::async_trait]
+// Not `async_trait`, whose bounds on lifetimes keep the compiler from caching its proofs of `Send`. That costs minutes.
 pub trait System: Send + Sync + 'static {
     /// Finds a table such as `leasegrid.nodes`. Without a schema, only `pg_catalog` is searched.
     fn table(&self, schema: Option<&str>, name: &str) -> Option<SystemTable>;
 
     /// Asked once in each query, with the schema and name of a [`SystemTable`].
-    async fn rows(&self, schema: &str, name: &str) -> Result<Vec<Vec<Value>>>;
+    fn rows<'f>(&'f self, schema: &'f str, name: &'f str) -> BoxFuture<'f, Result<Vec<Vec<Value>>>>;
 
     /// The positions of the columns that take much work to find out.
     fn costly_columns(&self, _schema: &str, _name: &str) -> &[usize] {
@@ -21,8 +22,8 @@ pub trait System: Send + Sync + 'static {
     }
 
     /// Asked instead of [`System::rows`] where none of those is read. They may be NULL.
-    async fn cheap_rows(&self, schema: &str, name: &str) -> Result<Vec<Vec<Value>>> {
-        self.rows(schema, name).await
+    fn cheap_rows<'f>(&'f self, schema: &'f str, name: &'f str) -> BoxFuture<'f, Result<Vec<Vec<Value>>>> {
+        self.rows(schema, name)
     }
 
     /// As [`Scope::intercept`], for expressions other than subqueries, aggregates and window calls.

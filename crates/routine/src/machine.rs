@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use lg_catalog::{Oid, Variables};
 use lg_types::{Error, Result};
 use lg_value::{Context, Type, Value};
 
 use crate::VariableType;
 
-#[async_trait::async_trait]
+// Not `async_trait`, whose bounds on lifetimes keep the compiler from caching its proofs of `Send`. That costs minutes.
 pub trait Machine: Send {
-    async fn run(&mut self, request: Request<'_>) -> Result<Answer>;
+    fn run<'f>(&'f mut self, request: Request<'f>) -> BoxFuture<'f, Result<Answer>>;
 
     fn shape(&self, ty: &VariableType) -> Result<Shape>;
 
@@ -28,7 +29,7 @@ pub trait Machine: Send {
     fn tell(&mut self, level: Level, message: Error);
 
     /// Comes before each step, so that a loop leaves time for others, and for a cancel.
-    async fn step(&mut self) -> Result<()>;
+    fn step(&mut self) -> BoxFuture<'_, Result<()>>;
 
     /// Notes a state that [`Machine::undo_block`] can go back to. Such blocks nest.
     fn begin_block(&mut self);
@@ -36,7 +37,7 @@ pub trait Machine: Send {
     fn end_block(&mut self);
 
     /// Ends the block, and takes back what it did. Fails if its error may stem from a lost lease.
-    async fn undo_block(&mut self) -> Result<()>;
+    fn undo_block(&mut self) -> BoxFuture<'_, Result<()>>;
 }
 
 /// One statement, with a type and a value for each of its parameters.

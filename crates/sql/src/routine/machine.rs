@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use lg_catalog::{Catalog, Declared, Oid, Precedence, Privilege, Variables};
 use lg_query::{Effect, TRANSITION_TABLE};
 use lg_routine::{Answer, Level, Machine, Request, Shape, VariableType, Wanted};
@@ -210,22 +211,23 @@ fn outputs_of(statement: &Statement, catalog: &Catalog) -> Option<Vec<Option<usi
     Some(given.map(|(_, arg)| number(arg)).collect())
 }
 
-#[async_trait::async_trait]
 impl Machine for Runner<'_> {
-    async fn run(&mut self, mut request: Request<'_>) -> Result<Answer> {
-        let variables = self.add_transition_tables(&mut request);
-        let request = Request { variables: variables.as_ref().or(request.variables), ..request };
-        loop {
-            let answer = self.attempt(&request).await;
-            self.row_types.follow(self.frame.session);
-            request.types.iter().try_for_each(|ty| self.row_types.check(ty))?;
-            match answer {
-                // Nothing has run yet, and nobody was promised the old columns.
-                Err(error) if error.state == SqlState::RESULT_CHANGED => self.statements.clear(),
-                answer => return answer.map_err(|error| Error { position: None, ..error }),
+    fn run<'f>(&'f mut self, mut request: Request<'f>) -> BoxFuture<'f, Result<Answer>> {
+        Box::pin(async move {
+            let variables = self.add_transition_tables(&mut request);
+            let request = Request { variables: variables.as_ref().or(request.variables), ..request };
+            loop {
+                let answer = self.attempt(&request).await;
+                self.row_types.follow(self.frame.session);
+                request.types.iter().try_for_each(|ty| self.row_types.check(ty))?;
+                match answer {
+                    // Nothing has run yet, and nobody was promised the old columns.
+                    Err(error) if error.state == SqlState::RESULT_CHANGED => self.statements.clear(),
+                    answer => return answer.map_err(|error| Error { position: None, ..error }),
+                }
+                self.step().await?;
             }
-            self.step().await?;
-        }
+        })
     }
 
     fn shape(&self, ty: &VariableType) -> Result<Shape> {
@@ -290,16 +292,18 @@ impl Machine for Runner<'_> {
         }
     }
 
-    async fn step(&mut self) -> Result<()> {
-        let session = &mut *self.frame.session;
-        session.transaction.routine_steps += 1;
-        let steps = session.transaction.routine_steps;
-        if steps.is_multiple_of(STEPS_IN_TURN) {
-            lg_memory::reserve(0)?;
-            session.venue.heavy_if(steps >= LIGHT_STEPS).await;
-            session.venue.give_way().await;
-        }
-        Ok(())
+    fn step(&mut self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            let session = &mut *self.frame.session;
+            session.transaction.routine_steps += 1;
+            let steps = session.transaction.routine_steps;
+            if steps.is_multiple_of(STEPS_IN_TURN) {
+                lg_memory::reserve(0)?;
+                session.venue.heavy_if(steps >= LIGHT_STEPS).await;
+                session.venue.give_way().await;
+            }
+            Ok(())
+        })
     }
 
     fn begin_block(&mut self) {
@@ -312,11 +316,13 @@ impl Machine for Runner<'_> {
         self.note_blocks();
     }
 
-    async fn undo_block(&mut self) -> Result<()> {
-        let block = self.blocks.pop().ok_or_else(|| Error::internal("no block has begun"))?;
-        self.note_blocks();
-        self.frame.session.check_answer().await?;
-        self.frame.session.undo_block(&block).await
+    fn undo_block(&mut self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            let block = self.blocks.pop().ok_or_else(|| Error::internal("no block has begun"))?;
+            self.note_blocks();
+            self.frame.session.check_answer().await?;
+            self.frame.session.undo_block(&block).await
+        })
     }
 }
 

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use lg_catalog::Table;
 use lg_query::shortcut::{Bypass, Pieces};
 use lg_query::{Part, Query, Request, Rows};
@@ -63,30 +64,33 @@ impl Seen {
     }
 }
 
-#[async_trait::async_trait]
 impl lg_query::Snapshot for Seen {
-    async fn survey(
-        &self,
-        table: &Table,
-        range: &KeyRange,
-        bounds: &[ColumnBounds],
+    fn survey<'f>(
+        &'f self,
+        table: &'f Table,
+        range: &'f KeyRange,
+        bounds: &'f [ColumnBounds],
         files: usize,
-    ) -> Result<Vec<Stretch>> {
-        let is_checked = self.surveyed.lock().contains(&table.id);
-        let stored = if is_checked { self.in_any_layout(table) } else { self.saved(table) };
-        let stretches = self.stretches(stored, range, bounds, files).await?;
-        self.surveyed.lock().extend((!stretches.is_empty()).then_some(table.id));
-        Ok(stretches)
+    ) -> BoxFuture<'f, Result<Vec<Stretch>>> {
+        Box::pin(async move {
+            let is_checked = self.surveyed.lock().contains(&table.id);
+            let stored = if is_checked { self.in_any_layout(table) } else { self.saved(table) };
+            let stretches = self.stretches(stored, range, bounds, files).await?;
+            self.surveyed.lock().extend((!stretches.is_empty()).then_some(table.id));
+            Ok(stretches)
+        })
     }
 
-    async fn plan_scan(
-        &self,
-        table: &Table,
-        range: &KeyRange,
-        bounds: &[ColumnBounds],
-    ) -> Result<Vec<ScanPart>> {
-        let stretches = self.stretches(self.in_any_layout(table), range, bounds, usize::MAX).await?;
-        Ok(stretches.into_iter().flat_map(|stretch| stretch.parts).collect())
+    fn plan_scan<'f>(
+        &'f self,
+        table: &'f Table,
+        range: &'f KeyRange,
+        bounds: &'f [ColumnBounds],
+    ) -> BoxFuture<'f, Result<Vec<ScanPart>>> {
+        Box::pin(async move {
+            let stretches = self.stretches(self.in_any_layout(table), range, bounds, usize::MAX).await?;
+            Ok(stretches.into_iter().flat_map(|stretch| stretch.parts).collect())
+        })
     }
 
     fn unsaved_writes(&self, table: TableId, range: &KeyRange) -> Vec<(Key, Option<Row>)> {

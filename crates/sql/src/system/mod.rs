@@ -13,6 +13,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
+use futures::future::BoxFuture;
 use lg_bind::{Argument, Scope};
 use lg_catalog::Catalog;
 use lg_query::{Effect, Namespace, System, SystemTable};
@@ -166,7 +167,6 @@ fn millis(time: std::time::Duration) -> Value {
     Value::Float(time.as_secs_f64() * 1e3)
 }
 
-#[async_trait::async_trait]
 impl System for Viewer {
     fn may_name(&self, catalog: &Catalog, written: &ast::Expr) -> bool {
         Vocabulary.may_name(catalog, written)
@@ -191,40 +191,44 @@ impl System for Viewer {
         Some(table)
     }
 
-    async fn rows(&self, schema: &str, name: &str) -> Result<Vec<Values>> {
-        match (schema, name) {
-            ("leasegrid", "nodes") => Ok(self.nodes().await),
-            ("leasegrid", "health") => self.health().await,
-            ("leasegrid", "tablets") => Ok(self.tablets().await),
-            ("leasegrid", "leases") => self.leases().await,
-            ("leasegrid", "waits") => Ok(self.waits(self.locks()?)),
-            ("pg_catalog", "pg_locks") => Ok(self.locks()?.rows(&self.catalog)),
-            ("leasegrid", "loads") => self.gather(gather::Topic::Loads).await,
-            ("leasegrid", "queries") => self.gather(gather::Topic::Queries).await,
-            ("leasegrid", "links") => self.gather(gather::Topic::Links).await,
-            ("pg_catalog", "pg_stat_activity") => self.gather(gather::Topic::Activity).await,
-            (_, "pg_stat_statements") => Ok(self.statements().await),
-            ("pg_catalog", "pg_replication_slots") => {
-                crate::replication::slots(&self.node, &self.catalog).await
+    fn rows<'f>(&'f self, schema: &'f str, name: &'f str) -> BoxFuture<'f, Result<Vec<Values>>> {
+        Box::pin(async move {
+            match (schema, name) {
+                ("leasegrid", "nodes") => Ok(self.nodes().await),
+                ("leasegrid", "health") => self.health().await,
+                ("leasegrid", "tablets") => Ok(self.tablets().await),
+                ("leasegrid", "leases") => self.leases().await,
+                ("leasegrid", "waits") => Ok(self.waits(self.locks()?)),
+                ("pg_catalog", "pg_locks") => Ok(self.locks()?.rows(&self.catalog)),
+                ("leasegrid", "loads") => self.gather(gather::Topic::Loads).await,
+                ("leasegrid", "queries") => self.gather(gather::Topic::Queries).await,
+                ("leasegrid", "links") => self.gather(gather::Topic::Links).await,
+                ("pg_catalog", "pg_stat_activity") => self.gather(gather::Topic::Activity).await,
+                (_, "pg_stat_statements") => Ok(self.statements().await),
+                ("pg_catalog", "pg_replication_slots") => {
+                    crate::replication::slots(&self.node, &self.catalog).await
+                }
+                ("pg_catalog", "pg_settings") => settings::names()
+                    .map(|name| Ok(vec![text(name), text(self.facts.setting(name)?)]))
+                    .collect(),
+                _ => lg_reflect::table(Some(schema), name)
+                    .ok_or_else(|| error!(UNDEFINED_TABLE, "relation \"{schema}.{name}\" does not exist"))?
+                    .rows(&self.catalog, &self.facts.role),
             }
-            ("pg_catalog", "pg_settings") => {
-                settings::names().map(|name| Ok(vec![text(name), text(self.facts.setting(name)?)])).collect()
-            }
-            _ => lg_reflect::table(Some(schema), name)
-                .ok_or_else(|| error!(UNDEFINED_TABLE, "relation \"{schema}.{name}\" does not exist"))?
-                .rows(&self.catalog, &self.facts.role),
-        }
+        })
     }
 
     fn costly_columns(&self, schema: &str, name: &str) -> &[usize] {
         if (schema, name) == ("leasegrid", "tablets") { cluster::REPORTED_COLUMNS } else { &[] }
     }
 
-    async fn cheap_rows(&self, schema: &str, name: &str) -> Result<Vec<Values>> {
-        match (schema, name) {
-            ("leasegrid", "tablets") => Ok(self.routes().await),
-            _ => self.rows(schema, name).await,
-        }
+    fn cheap_rows<'f>(&'f self, schema: &'f str, name: &'f str) -> BoxFuture<'f, Result<Vec<Values>>> {
+        Box::pin(async move {
+            match (schema, name) {
+                ("leasegrid", "tablets") => Ok(self.routes().await),
+                _ => self.rows(schema, name).await,
+            }
+        })
     }
 
     fn intercept(&self, scope: &mut dyn Scope, expr: &ast::Expr) -> Result<Option<Expr>> {

@@ -1,5 +1,6 @@
 //! The system's tables and functions as names and types alone, for binding without a session.
 
+use futures::future::BoxFuture;
 use lg_bind::{Argument, Scope};
 use lg_catalog::Catalog;
 use lg_query::{Effect, Namespace, System, SystemTable};
@@ -18,7 +19,6 @@ impl Vocabulary {
     }
 }
 
-#[async_trait::async_trait]
 impl System for Vocabulary {
     fn may_name(&self, catalog: &Catalog, written: &ast::Expr) -> bool {
         crate::resolve::check_written_names(catalog, written).is_ok()
@@ -28,8 +28,8 @@ impl System for Vocabulary {
         super::cluster_table(schema, name).or_else(|| super::catalog_table(schema, name))
     }
 
-    async fn rows(&self, _: &str, name: &str) -> Result<Vec<Vec<Value>>> {
-        Err(Error::internal(format!("{name} was read without a session")))
+    fn rows<'f>(&'f self, _: &'f str, name: &'f str) -> BoxFuture<'f, Result<Vec<Vec<Value>>>> {
+        Box::pin(async move { Err(Error::internal(format!("{name} was read without a session"))) })
     }
 
     fn intercept(&self, scope: &mut dyn Scope, expr: &ast::Expr) -> Result<Option<Expr>> {
