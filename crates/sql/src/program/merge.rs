@@ -13,6 +13,8 @@ pub struct Merge {
     /// Where each row has the place of its step.
     choice: usize,
     pub steps: Vec<MergeStep>,
+    /// A volatile function has a say in those, so they may differ even if no watched column does.
+    pub is_volatile: bool,
 }
 
 impl Merge {
@@ -38,6 +40,7 @@ impl Layer<'_> {
         // These have decided which rows there are, and their steps. The others come with the lease.
         let decisive = expr::ids(input.ops().into_iter().flat_map(Op::exprs));
         let watched = Vec::from_iter((0..whole.len()).filter(|&at| decisive.contains(&whole[at].id)));
+        let is_volatile = input.any_expr(|own| expr::any_call(own, &[expr::ROUTINE]));
         let values = steps.iter().flat_map(|step| step.set.iter().flatten()).map(|(_, value)| value);
         let mut others = with_read(&[], values.chain(returning).chain([&choice]));
         others.retain(|other| whole.iter().all(|own| own.id != other.id));
@@ -51,7 +54,12 @@ impl Layer<'_> {
             .ok_or_else(|| Error::internal("a choice is no column"))?;
         Ok((
             laid,
-            Merge { target: Target { stored, lock, start: 0, watched, new_keys: Vec::new() }, choice, steps },
+            Merge {
+                target: Target { stored, lock, start: 0, watched, new_keys: Vec::new() },
+                choice,
+                steps,
+                is_volatile,
+            },
         ))
     }
 }

@@ -143,7 +143,10 @@ impl Executor<'_> {
             new_keys: Vec::new(),
         };
         let matched = matched.into_iter().map(|row| (row, None)).collect();
-        let leased = self.lock_target(&target, true, matched, execution, execution.began).await?;
+        let mut leased = self.lock_target(&target, true, matched, execution, execution.began).await?;
+        if merge.is_volatile && self.session.txn.has_leased_newer(stored.table.id, execution.began) {
+            Box::pin(self.mark_rewritten(&target, &mut leased, execution.began)).await?;
+        }
         if leased.len() < count || leased.iter().any(|(_, found)| found.is_some()) {
             return Err(row_has_changed());
         }
