@@ -74,8 +74,12 @@ impl Definition {
 
     /// `table` has the columns that it names.
     pub fn sql_in(&self, catalog: &Catalog, table: Option<&Table>) -> String {
+        self.spelt_parts(catalog, table).collect()
+    }
+
+    pub fn spelt_parts(&self, catalog: &Catalog, table: Option<&Table>) -> impl Iterator<Item = String> {
         let mut newcomers = Newcomers::default();
-        let spell = |part: &Part| match part {
+        let spell = move |part: &Part| match part {
             Part::Text(text) => text.clone(),
             Part::Column(position) => quoted(&table.expect("a check has a table").columns[*position].name),
             Part::Name(oid) => quote_literal(&catalog.relation_sql(&name_in(catalog, *oid))),
@@ -96,7 +100,7 @@ impl Definition {
                 _ => quoted(name),
             },
         };
-        self.parts.iter().map(spell).collect()
+        self.parts.iter().map(spell)
     }
 
     /// Aliases make the relation look as it did.

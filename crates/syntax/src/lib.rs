@@ -44,6 +44,14 @@ pub fn query(text: &str) -> Result<Query> {
     Parser::read(text, |parser| parser.query())
 }
 
+/// The items of a query's select lists that have no alias, each with the place where that would go.
+pub fn unnamed_outputs(text: &str) -> Result<Vec<(Expr, usize)>> {
+    Parser::read(text, |parser| {
+        parser.unnamed = Some(Vec::new());
+        parser.query().map(|_| parser.unnamed.take().unwrap_or_default())
+    })
+}
+
 pub fn type_name(text: &str) -> Result<TypeName> {
     Parser::read(text, |parser| parser.type_name())
 }

@@ -7,10 +7,11 @@ import os
 import sys
 
 import psycopg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 CONTROL = bool(os.environ.get("CONTROL"))
-with cluster("--memory-mib 256 --row-cache-mib 16") as c, psycopg.connect(c.url(1), autocommit=True) as db:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.connect(c.url(1), autocommit=True) as db:
     db.execute("SET timezone = 'Asia/Tokyo'")
     db.execute(f"""CREATE FUNCTION has_new_rate(at timestamptz) RETURNS bool IMMUTABLE LANGUAGE sql
         AS $$ SELECT at >= '2027-04-01 00:00{"+09" if CONTROL else ""}' $$""")

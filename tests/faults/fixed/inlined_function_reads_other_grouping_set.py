@@ -4,7 +4,8 @@ import os
 import sys
 
 import psycopg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 CONTROL = bool(os.environ.get("CONTROL"))
 V1 = "PERFORM 1;" if CONTROL else ""
@@ -29,7 +30,7 @@ def answer(db, sql):
 
 
 got = []
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.connect(c.url(1), autocommit=True) as db:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.connect(c.url(1), autocommit=True) as db:
     run(db, "CREATE TABLE patients (id int PRIMARY KEY, age int)")
     run(db, "INSERT INTO patients VALUES (1, 34), (2, 71)")
     run(

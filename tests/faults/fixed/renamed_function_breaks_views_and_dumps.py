@@ -5,7 +5,8 @@ import os
 import subprocess
 import sys
 
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 RENAME = "" if os.environ.get("CONTROL") else "ALTER FUNCTION total RENAME TO gross;"
 SETUP = """CREATE TABLE orders (id int PRIMARY KEY, net int, total int); INSERT INTO orders VALUES (1, 20, 1), (2, 10, 2);
@@ -23,7 +24,7 @@ def psql(script, suffix=""):
     return (done.stdout + done.stderr).strip().splitlines()
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16 --threads 1", 6) as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     assert not (said := psql(SETUP + "CREATE DATABASE leasegrid2;")), said
     before = psql(PROBE)
     print("rename:", psql(RENAME) or "done")

@@ -49,6 +49,12 @@ impl Binder<'_> {
             false => Ok(failure),
         }
     }
+
+    /// Whether `value` could be what [`Binder::failing_constant`] finds.
+    pub(super) fn has_failing_constant(&self, value: &Expr) -> bool {
+        let columns = expr::ids([value]).into_iter().map(|id| (id, Ok(Known::Varies))).collect();
+        Folder { columns, has_time: self.effort == Effort::Full, ..Folder::default() }.know(value).is_err()
+    }
 }
 
 /// Makes NULL of the branches that a constant rules out, if they read any of `columns`, so that those are not computed.

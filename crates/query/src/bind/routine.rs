@@ -85,7 +85,7 @@ impl Binder<'_> {
 
     /// As [`lg_bind::Scope::routine`].
     pub(super) fn call_routine(&mut self, call: &ast::Call, args: Vec<Argument>) -> Result<Expr> {
-        let found = overload::choose(self.catalog, call, &args)?;
+        let found = self.choose(call, &args)?;
         let routine = found.routine;
         self.weigh(|scales| scales.routine(routine))?;
         // Every plan names all of a table's indexes, and nobody sees their entries.

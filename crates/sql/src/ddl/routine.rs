@@ -198,6 +198,13 @@ impl Editor<'_> {
         })
     }
 
+    /// Call once a function or a column may have been renamed.
+    pub(super) fn keep_implied_names(&mut self) {
+        for view in crate::resolve::with_old_names(&self.before, &self.catalog) {
+            self.catalog.put(view);
+        }
+    }
+
     /// Whether rows or index entries hold its results.
     fn is_stored(&self, routine: Oid) -> bool {
         self.catalog.dependents(routine).filter_map(Entry::table).any(|table| {
@@ -285,6 +292,7 @@ impl Editor<'_> {
             RoutineChange::Options(options) => set_options(self, &mut routine, options)?,
         }
         self.put_routine(routine)?;
+        self.keep_implied_names();
         Ok(["ALTER FUNCTION", "ALTER PROCEDURE", "ALTER ROUTINE"][name.kind as usize])
     }
 

@@ -1,15 +1,18 @@
 //! A stored call is kept as a name, and is bound anew at each use. So no change to the catalog may lead it to another
 //! function, to other fields of that one's rows, or to other values than an index holds (journal/stored-calls.md).
 
+mod aliases;
+
 use std::collections::BTreeSet;
 
 use lg_catalog::{Catalog, Definition, Entry, Oid, Part, Search, Table};
 use lg_query::plan::expr;
 use lg_query::{IN_TRIGGER, UsedField};
-use lg_types::{Error, Result};
+use lg_types::{Error, Result, error};
 use lg_value::typing::Typer;
 use lg_value::{Expr, Type};
 
+pub use self::aliases::with_old_names;
 use crate::system::Vocabulary;
 
 /// What a definition is for.
@@ -47,29 +50,40 @@ pub fn check_calls(before: &Catalog, after: &Catalog, counts: impl Fn(&Entry) ->
         let earlier = old.map(calling).unwrap_or_default();
         for own @ (definition, purpose) in calling(entry) {
             let now = meaning(after, entry, own);
-            let holds = match old.filter(|_| earlier.contains(&own)) {
-                // One that is broken already must not block its repair.
-                Some(old) => meaning(before, old, own).map_or(true, |was| {
-                    now.as_ref()
-                        .is_ok_and(|now| now.follows(&was, definition, purpose, has_same_row(old, entry)))
-                }),
-                None => {
-                    now.as_ref().is_ok_and(|now| now.routines == named(definition))
-                        || !meets_namesakes(definition, before, after)
+            let was = old.filter(|_| earlier.contains(&own)).map(|old| (old, meaning(before, old, own)));
+            let holds = match (&was, &now) {
+                (Some((old, Ok(was))), Ok(now)) => {
+                    now.follows(was, definition, purpose, has_same_row(old, entry))
                 }
+                // One that is broken already must not block its repair.
+                (Some((_, was)), _) => was.is_err(),
+                (None, Ok(now)) if now.routines == named(definition) => true,
+                (None, _) => !meets_namesakes(definition, before, after),
             };
             if !holds {
-                let (kind, name) = (entry.kind(), entry.name());
-                let error =
-                    Error::unsupported(format_args!("changing what a call in the {kind} \"{name}\" means"));
-                return Err(error.with_detail(match now {
-                    Err(cause) => format!("It would fail: {}. Drop what makes that call first.", cause.message),
-                    Ok(_) => "It would get another overload, other columns or other values. Drop what makes that call, or rename the other overload, first.".into(),
-                }));
+                let used = was.and_then(|own| own.1.ok()).unwrap_or_default().fields;
+                return Err(refusal(entry, &used, now.err(), after));
             }
         }
     }
     Ok(())
+}
+
+/// `entry` has `used` these fields, and would fail with `cause`.
+fn refusal(entry: &Entry, used: &[UsedField], cause: Option<Error>, after: &Catalog) -> Error {
+    let user = format!("{} \"{}\"", entry.kind(), entry.name());
+    let is_dropped = |&(relation, at): &UsedField| after.columns(relation).iter().all(|own| own.0 != at);
+    if used.iter().any(is_dropped) {
+        return error!(
+            DEPENDENT_OBJECTS,
+            "cannot drop a column that the {user} takes from a function's rows"
+        );
+    }
+    Error::unsupported(format_args!("changing what a call in the {user} means")).with_detail(match cause {
+        Some(cause) => format!("It would fail: {}. Drop what makes that call first.", cause.message),
+        None => "It would get another overload, other columns or other values. Drop what makes that call, or rename \
+                 the other overload, first.".into(),
+    })
 }
 
 impl Meaning {
@@ -150,15 +164,15 @@ fn has_same_row(old: &Entry, new: &Entry) -> bool {
     old.table().map(|own| shape(own)) == new.table().map(|own| shape(own))
 }
 
-/// For a session in the entry's own database.
-fn meaning(catalog: &Catalog, entry: &Entry, (definition, purpose): (&Definition, Use)) -> Result<Meaning> {
+/// As by a session in the entry's own database.
+fn seen_from(catalog: &Catalog, entry: &Entry) -> Catalog {
     let schema = catalog.schema_numbered(entry.place().1);
     let temporary = schema.filter(|own| own.session.is_some()).map(|own| own.oid);
-    let catalog = &catalog.searched_by(Search {
-        database: schema.map(|own| own.database),
-        temporary,
-        ..Search::default()
-    });
+    catalog.searched_by(Search { database: schema.map(|own| own.database), temporary, ..Search::default() })
+}
+
+fn meaning(catalog: &Catalog, entry: &Entry, (definition, purpose): (&Definition, Use)) -> Result<Meaning> {
+    let catalog = &seen_from(catalog, entry);
     let in_order = |mut calls: Vec<(usize, Oid)>| {
         calls.sort_unstable();
         calls.dedup();
@@ -167,10 +181,13 @@ fn meaning(catalog: &Catalog, entry: &Entry, (definition, purpose): (&Definition
     if purpose == Use::Query {
         let (columns, notes) =
             lg_query::take_notes(&lg_syntax::query(&definition.sql(catalog))?, catalog, &Vocabulary)?;
-        // A whole row follows its table.
-        let is_row =
+        let of_field =
+            |&(relation, at): &UsedField| Some(catalog.entry(relation)?.table()?.columns[at].ty.clone());
+        let types = columns.into_iter().map(|own| own.1).chain(notes.fields.iter().filter_map(of_field));
+        // A whole row follows its table, and an enum may get more labels.
+        let follows =
             |ty: &Type| matches!(ty.element().unwrap_or(ty), Type::Record(_)) || ty.enumeration().is_some();
-        let columns = columns.into_iter().map(|own| own.1).filter(|ty| !is_row(ty)).collect();
+        let columns = types.filter(|ty| !follows(ty)).collect();
         return Ok(Meaning {
             routines: in_order(notes.routines),
             fields: notes.fields,

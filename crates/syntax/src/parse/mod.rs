@@ -72,6 +72,8 @@ pub struct Parser<'a> {
     height: usize,
     /// The operations so far, if the text is of 0.1.0.
     loose: Option<Vec<Span>>,
+    /// The outputs so far that have no alias, each with its end, if those are asked for.
+    pub unnamed: Option<Vec<(crate::ast::Expr, usize)>>,
 }
 
 fn tokens(folded: &str) -> Result<Vec<Token<'_>>> {
@@ -147,6 +149,7 @@ impl<'a> Parser<'a> {
             depth: 0,
             height: 0,
             loose: None,
+            unnamed: None,
         };
         let node = rule(&mut parser)?;
         if parser.at_end() { Ok(node) } else { Err(parser.unexpected()) }

@@ -158,7 +158,12 @@ impl Parser<'_> {
                 || !parser.sees_name()
                 || parser.sees_whole_row()
             {
-                return Ok(Output::Expr { expr: parser.output_expr()?, alias: parser.output_alias()? });
+                let (expr, alias) = (parser.output_expr()?, parser.output_alias()?);
+                if parser.unnamed.is_some() && alias.is_none() {
+                    let end = parser.span(first).end;
+                    parser.unnamed.get_or_insert_default().push((expr.clone(), end));
+                }
+                return Ok(Output::Expr { expr, alias });
             }
             let table = Some(parser.dotted(Self::name)?);
             parser.expect(". *")?;

@@ -42,20 +42,26 @@ impl Binder<'_> {
             return None;
         }
         let body = self.body_of(routine, args, ty)?;
-        let effect = self.system.effect_of(&body.value);
+        let effect_of = |id| if id == expr::STABLE_ROUTINE { Effect::None } else { self.system.effect(id) };
+        let effect = Effect::of(&body.value, &effect_of);
         // A volatile function reads at a snapshot of its own, and no other may write.
         let needs_own_call = match routine.traits.volatility {
             Volatility::Volatile => expr::calls_routine(&body.value),
             _ => expr::any_call(&body.value, &[expr::ROUTINE]),
         };
-        // An argument must not see what the body does.
+        // An argument must not see what the body does. And only a whole call can be moved out of a subquery.
+        let is_lateral = self.level().clause == Clause::From;
+        let is_in_the_way = |arg: &Expr| {
+            !arg.is_immutable()
+                || expr::reads(arg, &if is_lateral { expr::ids([arg]) } else { self.outer_columns() })
+        };
         if needs_own_call
             || effect == Effect::Leases
-            || effect != Effect::None && !args.iter().all(Expr::is_immutable)
+            || effect != Effect::None && args.iter().any(is_in_the_way)
         {
             return None;
         }
-        let varies = self.varies(&body.value);
+        let varies = effect != Effect::None || body.value.is_volatile();
         let mut value = with_every_argument(body.value, routine, args, varies);
         let (has_sets, mut room) = (self.sees_grouping_sets(), 0..expr::MAX_SIZE);
         value.rewrite(&mut |part| {
@@ -65,7 +71,13 @@ impl Binder<'_> {
                 *part = if has_sets { marked(&args[number], routine) } else { args[number].clone() };
             }
         });
-        if room.is_empty() || !expr::is_of_safe_size(&value) {
+        // PL/pgSQL fails only for a row that reaches the fault.
+        let fails_early = || {
+            routine.language == Language::PlPgSql
+                && !self.routines.are_stored
+                && self.has_failing_constant(&value)
+        };
+        if room.is_empty() || !expr::is_of_safe_size(&value) || fails_early() {
             return None;
         }
         self.routines.called.extend(body.called.into_iter().map(|oid| (None, oid)));

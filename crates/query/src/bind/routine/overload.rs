@@ -1,10 +1,12 @@
 //! Which of the routines with a name a call means.
 
 use lg_bind::Argument;
-use lg_catalog::{Catalog, Declared, ParameterMode, Routine};
+use lg_catalog::{Catalog, Declared, Oid, ParameterMode, Routine};
 use lg_syntax::ast;
 use lg_types::{Error, Result, SqlState, error};
-use lg_value::{Coercion, Type};
+use lg_value::{Coercion, Expr, Kind, Type};
+
+use super::Binder;
 
 /// A routine that can take a call's arguments.
 pub struct Match<'a> {
@@ -13,6 +15,7 @@ pub struct Match<'a> {
     pub given: Vec<Given>,
     /// What each argument is taken as, unless that is any row or any type.
     takes: Vec<Option<Type>>,
+    domains: Vec<Option<Oid>>,
     /// What `anyelement` stands for.
     element: Option<Type>,
 }
@@ -25,7 +28,49 @@ pub enum Given {
     Default,
 }
 
-pub fn choose<'a>(catalog: &'a Catalog, call: &'a ast::Call, args: &[Argument]) -> Result<Match<'a>> {
+/// An argument's domain. `None` if there is no telling whether it has one.
+type Domain = Option<Option<Oid>>;
+
+impl<'a> Binder<'a> {
+    pub(super) fn choose<'c>(&self, call: &'c ast::Call, args: &[Argument]) -> Result<Match<'c>>
+    where
+        'a: 'c,
+    {
+        let domains = || {
+            call.args
+                .iter()
+                .zip(args)
+                .map(|(written, arg)| self.domain_of(&written.value, &arg.value))
+                .collect()
+        };
+        // A definition of 0.6.0 may count on its guess.
+        let may_guess = self.notes.is_some() || !self.names_need_usage();
+        choose(self.catalog, call, args, domains, may_guess)
+    }
+
+    fn domain_of(&self, written: &ast::Expr, value: &Expr) -> Domain {
+        match (written, &value.kind) {
+            (ast::Expr::Cast(_, to), _) => {
+                Some(to.name.user_type(self.catalog).filter(|own| own.domain().is_some()).map(|own| own.oid))
+            }
+            (ast::Expr::Column(_), Kind::Column(id)) if self.over_one_row.is_none() => {
+                self.stored.get(id).copied()
+            }
+            (ast::Expr::Call(_), _) => None,
+            (ast::Expr::Literal(..), _) | (_, Kind::Arithmetic(_)) => Some(None),
+            _ => None,
+        }
+    }
+}
+
+/// By PostgreSQL's rules, in their order.
+fn choose<'a>(
+    catalog: &'a Catalog,
+    call: &'a ast::Call,
+    args: &[Argument],
+    domains: impl FnOnce() -> Option<Vec<Option<Oid>>>,
+    may_guess: bool,
+) -> Result<Match<'a>> {
     let all = catalog.routines_named(&call.name.qualifier, &call.name.name);
     let mut found = Vec::<Match>::new();
     for next in all.filter_map(|routine| Match::of(catalog, routine, args)) {
@@ -35,8 +80,36 @@ pub fn choose<'a>(catalog: &'a Catalog, call: &'a ast::Call, args: &[Argument]) 
             found.push(next);
         }
     }
-    let best = found.iter().map(|own| own.rank(args)).max();
-    found.retain(|own| Some(own.rank(args)) == best);
+    keep_best(&mut found, |own| own.typed_rank(args));
+    let untyped = || (0..args.len()).filter(|&at| args[at].value.ty == Type::Unknown);
+    let has_category = |found: &[Match], at: usize| {
+        let categories = || found.iter().map(|own| own.takes[at].as_ref().map(category));
+        categories().any(|own| own == Some(Category::String)) || categories().min() == categories().max()
+    };
+    if untyped().all(|at| has_category(&found, at)) {
+        keep_best(&mut found, |own| own.untyped_rank(args));
+    }
+    // If all the others have one type, the untyped may have it too.
+    let mut typed = args.iter().map(|arg| arg.value.ty.unlimited()).filter(|ty| *ty != Type::Unknown);
+    if let Some(ty) = typed.next().filter(|first| typed.all(|ty| ty == *first)) {
+        let takes_it = |own: &Match| {
+            untyped().all(|at| own.takes[at].as_ref().is_none_or(|own| Coercion::Implicit.allows(&ty, own)))
+        };
+        if found.iter().filter(|own| takes_it(own)).count() == 1 {
+            found.retain(takes_it);
+        }
+    }
+    if may_guess {
+        keep_best(&mut found, |own| own.untyped_rank(args));
+    }
+    if found.len() > 1
+        && found.iter().all(|own| own.takes == found[0].takes)
+        && let Some(given) = domains()
+    {
+        keep_best(&mut found, |own| {
+            (own.domains == given, own.domains.iter().filter(|own| own.is_none()).count())
+        });
+    }
     let spelt = || {
         format!(
             "{}({})",
@@ -55,11 +128,40 @@ pub fn choose<'a>(catalog: &'a Catalog, call: &'a ast::Call, args: &[Argument]) 
     }
 }
 
+fn keep_best<R: Ord>(found: &mut Vec<Match>, rank: impl Fn(&Match) -> R) {
+    let best = found.iter().map(&rank).max();
+    found.retain(|own| Some(rank(own)) == best);
+}
+
+/// What an untyped argument is taken for. Each has at most one preferred type.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Category {
+    String,
+    Number,
+    Time,
+    Network,
+    Other,
+}
+
+fn category(ty: &Type) -> Category {
+    match ty {
+        _ if ty.is_string() => Category::String,
+        _ if ty.is_number() => Category::Number,
+        Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => Category::Time,
+        Type::Inet | Type::Cidr => Category::Network,
+        _ => Category::Other,
+    }
+}
+
+fn is_preferred(ty: &Type) -> bool {
+    matches!(ty, Type::Float8 | Type::Text | Type::TimestampTz | Type::Inet)
+}
+
 impl<'a> Match<'a> {
     fn of(catalog: &Catalog, routine: &'a Routine, args: &[Argument]) -> Option<Match<'a>> {
         let parameters = Vec::from_iter(routine.given());
         let given = vec![Given::Default; parameters.len()];
-        let mut found = Match { routine, given, takes: Vec::new(), element: None };
+        let mut found = Match { routine, given, takes: Vec::new(), domains: Vec::new(), element: None };
         let rest = parameters.iter().position(|own| own.mode == ParameterMode::Variadic);
         for (place, Argument { name, value }) in args.iter().enumerate() {
             let at = match name {
@@ -99,25 +201,30 @@ impl<'a> Match<'a> {
             }
         };
         self.takes.push(ty);
+        self.domains.push(declared.named().filter(|&oid| catalog.domains(Some(oid)).next().is_some()));
         fits.then_some(())
     }
 
-    /// As in PostgreSQL: the most exact types, then the most preferred ones, then strings for what is untyped.
-    fn rank(&self, args: &[Argument]) -> [usize; 5] {
-        let count = |test: &dyn Fn(&Type, &Type) -> bool| {
-            args.iter()
-                .zip(&self.takes)
-                .filter(|(arg, ty)| ty.as_ref().is_some_and(|ty| test(&arg.value.ty, ty)))
-                .count()
-        };
+    /// The arguments whose own types pass `test`, beside those that they are taken as.
+    fn count(&self, args: &[Argument], test: impl Fn(&Type, &Type) -> bool) -> usize {
+        let pairs = args.iter().zip(&self.takes);
+        pairs.filter(|(arg, ty)| ty.as_ref().is_some_and(|ty| test(&arg.value.ty, ty))).count()
+    }
+
+    /// The most exact types, and then the most preferred ones.
+    fn typed_rank(&self, args: &[Argument]) -> [usize; 2] {
         let is_exact = |given: &Type, ty: &Type| given.unlimited() == ty.unlimited();
-        let is_preferred =
-            |ty: &Type| matches!(ty, Type::Float8 | Type::Text | Type::TimestampTz | Type::Inet);
         [
-            count(&is_exact),
-            count(&|given, ty| *given != Type::Unknown && !is_exact(given, ty) && is_preferred(ty)),
-            count(&|given, ty| *given == Type::Unknown && ty.is_string()),
-            count(&|given, ty| *given == Type::Unknown && is_preferred(ty)),
+            self.count(args, is_exact),
+            self.count(args, |given, ty| *given != Type::Unknown && !is_exact(given, ty) && is_preferred(ty)),
+        ]
+    }
+
+    /// Strings for what is untyped, and then preferred types. A variadic function comes last.
+    fn untyped_rank(&self, args: &[Argument]) -> [usize; 3] {
+        [
+            self.count(args, |given, ty| *given == Type::Unknown && ty.is_string()),
+            self.count(args, |given, ty| *given == Type::Unknown && is_preferred(ty)),
             usize::from(!self.given.iter().any(|own| matches!(own, Given::Rest(_)))),
         ]
     }

@@ -1,0 +1,108 @@
+"""Calls find PostgreSQL's overload, and those in definitions go on meaning it."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from test_foreign_keys import answer
+from twins import assert_alike, connect, new_database, scripts
+
+SCRIPTS = """
+overloads
+CREATE DOMAIN small AS int; CREATE DOMAIN other AS int
+CREATE TABLE t (n int, s small, o other); INSERT INTO t VALUES (1, 2, 3)
+CREATE FUNCTION f(int) RETURNS text RETURN 'base'; CREATE FUNCTION f(small) RETURNS text RETURN 'small'
+SELECT f(1), f(1::small), f(n), f(s), f(o), f(s + 1), f(s::int) FROM t
+CREATE FUNCTION g(bigint, bigint) RETURNS text RETURN 'big'; CREATE FUNCTION g(bigint, date) RETURNS text RETURN 'date'
+CREATE FUNCTION h(int, int) RETURNS text RETURN 'int'; CREATE FUNCTION h(int, timestamptz) RETURNS text RETURN 'time'
+SELECT g(1, '2'), h(1, NULL) ¦ SELECT h(NULL, NULL) ¦ SELECT g(1, current_date)
+
+renames
+CREATE TABLE t (id int PRIMARY KEY, net int, total int, spare text); INSERT INTO t VALUES (1, 20, 1), (2, 10, 2)
+CREATE FUNCTION total(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 * 2'
+CREATE FUNCTION listed() RETURNS SETOF t STABLE LANGUAGE sql AS 'TABLE public.t'
+CREATE VIEW a AS SELECT id, total(net)FROM t ORDER BY total LIMIT 1
+CREATE VIEW b AS SELECT sum(total) FROM (SELECT CASE WHEN id = 9 THEN 0 ELSE total(net)::bigint END FROM t) own
+CREATE VIEW c AS SELECT total.total, (SELECT total(id)) + 1 AS more FROM t, total(net)
+CREATE VIEW d AS SELECT listed.net, x.total, y.k, y.net AS again FROM listed(), listed() x, listed() y(k)
+CREATE MATERIALIZED VIEW e AS SELECT net, total(id), ordinality > 0 AS counts FROM listed() WITH ORDINALITY
+ALTER FUNCTION total RENAME TO gross ¦ TABLE a ¦ TABLE b ¦ TABLE c ¦ ALTER FUNCTION listed RENAME TO shown ¦ TABLE d
+ALTER TABLE t RENAME net TO old ¦ ALTER TABLE t RENAME total TO net ¦ TABLE a ¦ TABLE b ¦ TABLE c ¦ TABLE d
+ALTER TABLE t DROP spare ¦ ALTER TABLE t ADD extra int ¦ TABLE d ¦ REFRESH MATERIALIZED VIEW e ¦ TABLE e
+DROP VIEW a, b, c ¦ ALTER TABLE t DROP old ¦ ALTER TABLE t ALTER net TYPE bigint ¦ TABLE d
+
+return_bodies
+CREATE SCHEMA own; CREATE TABLE t (n int); INSERT INTO t VALUES (1); CREATE SEQUENCE s; CREATE DOMAIN d AS int
+CREATE FUNCTION g() RETURNS int RETURN 10; CREATE FUNCTION own.g() RETURNS int RETURN 20
+CREATE FUNCTION f(n int, r t) RETURNS text RETURN concat((WITH t AS (TABLE t) SELECT max(n) FROM t), g(), f.n::d, r.n,
+  nextval('s'), ROW($1)::t, (SELECT count(*) FROM pg_class WHERE false))
+CREATE FUNCTION wrong() RETURNS int RETURN (SELECT n FROM missing)
+CREATE FUNCTION wide(anyelement) RETURNS int RETURN 1
+CREATE TEMP TABLE t (n int, m int); CREATE TEMP SEQUENCE s START 7; CREATE DOMAIN own.d AS int CHECK (false)
+SET search_path = own ¦ SELECT public.f(3, ROW(4)::public.t)
+
+rights_in_bodies
+CREATE SCHEMA hidden; CREATE SEQUENCE hidden.s; GRANT ALL ON hidden.s TO ann; CREATE TYPE hidden.e AS ENUM ('x')
+CREATE FUNCTION hidden.one() RETURNS int LANGUAGE sql AS 'SELECT 1'
+CREATE FUNCTION a() RETURNS int LANGUAGE sql AS 'SELECT hidden.one()'
+CREATE FUNCTION b() RETURNS bigint LANGUAGE sql AS $$ SELECT nextval('hidden.s') $$
+CREATE FUNCTION c() RETURNS text LANGUAGE sql AS $$ SELECT 'x'::hidden.e::text $$
+CREATE VIEW v AS SELECT a(); CREATE TABLE t (id int, n int DEFAULT a()); GRANT ALL ON v, t TO ann
+ann> SELECT a() ¦ ann> SELECT b() ¦ ann> SELECT c() ¦ ann> TABLE v ¦ ann> INSERT INTO t VALUES (1)
+GRANT USAGE ON SCHEMA hidden TO ann ¦ ann> SELECT a(), b(), c() ¦ ann> TABLE v
+"""
+
+
+@scripts(SCRIPTS)
+def test_calls_mean_the_same(script, url, postgres_url):
+    assert_alike(script, url, postgres_url)
+
+
+SCHEMA = """CREATE TABLE t (id int PRIMARY KEY, n int); CREATE TABLE r (a int, b int);
+    CREATE FUNCTION rate() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 2';
+    CREATE FUNCTION f(n int, r int DEFAULT rate()) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT n * r';
+    CREATE FUNCTION f(n bigint) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 0';
+    CREATE FUNCTION first() RETURNS r STABLE LANGUAGE sql AS 'TABLE r'"""
+REPLACE = "CREATE OR REPLACE FUNCTION rate() RETURNS int IMMUTABLE LANGUAGE sql AS '{}'".format
+
+
+@pytest.mark.parametrize(
+    ("user", "change"),
+    [
+        ("ALTER TABLE t ADD g int GENERATED ALWAYS AS (f(n)) STORED", REPLACE("SELECT 3")),
+        ("CREATE INDEX ON t (id) WHERE f(n) > 0", REPLACE("SELECT 3")),
+        ("ALTER TABLE t ADD CHECK (f(n) > 0)", REPLACE("SELECT 1; SELECT 2")),
+        ("CREATE DOMAIN d AS int CHECK (f(VALUE) > 0)", REPLACE("SELECT 1; SELECT 2")),
+        ("ALTER TABLE t ADD CHECK (f(n) > 0)", "ALTER TABLE t ALTER n TYPE bigint"),
+        ("ALTER TABLE t ALTER n SET DEFAULT (first()).b", "ALTER TABLE r RENAME b TO c"),
+        ("CREATE VIEW v AS SELECT (SELECT n FROM first()) FROM t", "ALTER TABLE r ADD n int"),
+    ],
+)
+def test_a_change_of_meaning_is_refused(user, change, url):
+    with new_database(url) as own, connect(own) as db:
+        db.execute(SCHEMA)
+        db.execute(f"BEGIN; {change}; ROLLBACK")
+        db.execute(user)
+        assert answer(db, change) == b"0A000"
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        "DELETE FROM seats WHERE is_free(id)",
+        "SELECT id FROM seats WHERE id = 1 AND is_free(1) FOR UPDATE",
+        "UPDATE seats SET guest = 'second' FROM (VALUES (1)) v(k) WHERE id = k AND is_free(k)",
+        "MERGE INTO seats USING (VALUES (1)) v(k) ON id = k WHEN MATCHED AND is_free(k) THEN UPDATE SET guest = 'x'",
+    ],
+)
+def test_a_waiter_asks_a_volatile_function_again(write, url):
+    schema = """CREATE TABLE seats (id int PRIMARY KEY, guest text); INSERT INTO seats VALUES (1);
+        CREATE FUNCTION is_free(k int) RETURNS bool LANGUAGE sql AS 'SELECT guest IS NULL FROM seats WHERE id = k'"""
+    with new_database(url) as own, connect(own) as first, connect(own) as second, ThreadPoolExecutor() as pool:
+        first.execute(schema)
+        first.execute("BEGIN; UPDATE seats SET guest = 'first'")
+        waiter = pool.submit(second.execute, write)
+        while not waiter.done() and not first.execute("SELECT 1 FROM leasegrid.leases WHERE NOT granted").fetchall():
+            pass
+        first.execute("COMMIT")
+        assert waiter.result().rowcount == 0
+        assert first.execute("SELECT guest FROM seats").fetchall() == [("first",)]
