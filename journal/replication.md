@@ -63,3 +63,15 @@ Its shapes and changes go with its entry, and a stream knows only the present pu
 | **The commit waits for the slots, or is refused** | Chosen. It needs no new format, and loses nothing. But an abandoned slot stands in the way until it is dropped |
 
 The commit holds the table, and looks for one change after each slot's position. A new slot saves its row before it takes its snapshot, so a commit that misses the row has only changes that the snapshot has.
+
+## A client that does not confirm its last transaction
+
+Debezium without heartbeats confirms the commit before its last record. So its last table could not be dropped, and a quiet day cost it the slot.
+
+| Option | Why not |
+|---|---|
+| Count what the client has received as confirmed | It may crash before it has saved that |
+| Send it a logical message, to which it answers | That becomes a record in a topic that nobody has made |
+| **Save that one transaction's messages with the slot** | Chosen. The position that the client sees stays its own. A transaction of over 4 MiB is not helped |
+
+The test's reader follows that rule. Debezium itself has not been run against this.

@@ -172,6 +172,43 @@ def test_a_table_that_leaves_waits_for_a_subscriber(url, db, copy):
             assert copy.execute(f"TABLE {table}").fetchall() == [(1,)]
 
 
+def test_a_client_need_not_confirm_its_last_transaction(url, db):
+    """Debezium without heartbeats does not."""
+    tables = "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int PRIMARY KEY) WITH (keep_changes = '1 hour')"
+    publish(db, tables)
+
+    def is_dropped():
+        with suppress(errors.ObjectInUse):
+            return db.execute("DROP TABLE t")
+
+    with Stream(url, "s", "p") as stream:
+        db.execute("INSERT INTO t VALUES (1)")
+        assert stream.read(db) == [["I t 1"]]
+        stream.confirm(db)
+        before = confirmed(db, "s")
+        db.execute("INSERT INTO t VALUES (2); TRUNCATE u")
+        assert stream.read(db) == [["T u", "I t 2"]]
+        until(lambda: stream.read(db) == [] and is_dropped(), "the table cannot be dropped")
+    assert confirmed(db, "s") == before
+    between = one(db, "SELECT pg_current_wal_lsn()")
+    db.execute("INSERT INTO u VALUES (3)")
+    with Stream(url, "s", "p", between) as stream:
+        assert stream.read(db) == [["I u 3"]]
+    assert sent(url, db) == [["T u", "I t 2"], ["I u 3"]]
+    assert sent(url, db) == []
+
+
+def test_a_quiet_time_does_not_cost_a_connected_client_its_slot(url, db):
+    publish(db, "CREATE TABLE t (id int PRIMARY KEY) WITH (keep_changes = '5 seconds')")
+    is_old = "SELECT pg_wal_lsn_diff(pg_current_wal_lsn(), confirmed_flush_lsn) > 6 * 4.1e9 AND wal_status = 'reserved'"
+    with Stream(url, "s", "p") as stream:
+        db.execute("INSERT INTO t VALUES (1)")
+        assert stream.read(db) == [["I t 1"]]
+        until(lambda: stream.read(db) == [] and one(db, f"{is_old} FROM pg_replication_slots"), "the slot is at risk")
+        db.execute("ALTER TABLE t SET (keep_changes = '1 hour')")
+    assert sent(url, db) == [["I t 1"]]
+
+
 def test_a_table_that_is_being_made_when_all_are_published_sends_its_rows(url, db):
     db.execute("CREATE TABLE source (id int PRIMARY KEY); INSERT INTO source VALUES (1); SELECT pg_advisory_lock(1)")
     with connect(url) as maker, ThreadPoolExecutor() as pool:

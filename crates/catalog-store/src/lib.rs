@@ -31,7 +31,7 @@ pub use rows::{
     DEFINITION, INTACT, NUMBER, Section, TABLE, key_of, number_in, numbered_row, restore_row, row,
     setting_row,
 };
-pub use slot::{Shapes, Slot};
+pub use slot::{Shapes, Slot, Tail};
 pub use spare::Spare;
 pub use spell::rights_differ;
 pub use store::{CHECK_TIMEOUT, Known, Store, bar_trust};

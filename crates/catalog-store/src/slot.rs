@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use lg_catalog::{ADMIN, Joined, Oid};
 use lg_txn::{Gateway, Reading};
+use lg_types::release::Version;
 use lg_types::{KeyRange, Result, Span, Timestamp, error};
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +14,7 @@ use crate::rows::{self, Section, TABLE};
 
 /// It sorts after the commits, so no sweep takes it.
 const PREFIX: &str = "with slot ";
+const TAIL_PREFIX: &str = "with tail ";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Slot {
@@ -38,6 +40,28 @@ pub struct Shapes {
     pub tables: BTreeMap<Oid, u32>,
 }
 
+/// All that a slot has to send from about its position up to a later time, so that it needs no changes before that.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Tail {
+    /// As its slot's.
+    pub created: Timestamp,
+    pub from: Timestamp,
+    pub until: Timestamp,
+    /// As of `until`.
+    pub shapes: Shapes,
+    /// The only transaction in between, if there is any: the position after it, and its messages.
+    pub held: Option<(Timestamp, Vec<u8>)>,
+}
+
+impl Tail {
+    pub const SINCE: Version = 7;
+
+    /// `None` deletes it.
+    pub async fn save(gateway: &Arc<Gateway>, slot: &str, tail: Option<Tail>) -> Result<()> {
+        update(gateway, &format!("{TAIL_PREFIX}{slot}"), |_| Ok(tail)).await
+    }
+}
+
 impl Shapes {
     /// Names the shape in which a table's changes go on. `None` if it was published by then, but not read.
     pub fn since(&self, table: Oid, joined: Joined) -> Option<u32> {
@@ -55,6 +79,29 @@ impl Slot {
         let names = Span::Range(KeyRange { start: key(""), end: Some(key("~")) });
         let rows = gateway.session(ADMIN).scan(TABLE, vec![names], Reading::default()).await?.all().await?;
         rows.iter().filter_map(|(_, row)| decode(Some(row)).transpose()).collect()
+    }
+
+    /// The slot as it will be once its client has confirmed its tail, and the transaction of that which it has not yet.
+    pub async fn past_tail(self, gateway: &Arc<Gateway>) -> Result<(Slot, Option<(Timestamp, Vec<u8>)>)> {
+        let tail: Option<Tail> = read(gateway, &format!("{TAIL_PREFIX}{}", self.name)).await?;
+        match tail
+            .filter(|own| own.created == self.created && (own.from..own.until).contains(&self.confirmed))
+        {
+            Some(Tail { until, shapes, held, .. }) => {
+                let held = held.filter(|(end, _)| *end > self.confirmed);
+                Ok((Slot { confirmed: until, shapes, ..self }, held))
+            }
+            None => Ok((self, None)),
+        }
+    }
+
+    /// Each [past its tail](Slot::past_tail).
+    pub async fn all_past_tails(gateway: &Arc<Gateway>) -> Result<Vec<Slot>> {
+        let mut all = Vec::new();
+        for slot in Slot::all(gateway).await? {
+            all.push(slot.past_tail(gateway).await?.0);
+        }
+        Ok(all)
     }
 
     /// The catalog must have been initialized.

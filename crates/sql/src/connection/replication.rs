@@ -15,7 +15,7 @@ use tokio::time::{Instant, interval, sleep, timeout};
 
 use super::{Connection, watch};
 use crate::activity::PEER_TIMEOUT;
-use crate::replication::{Piece, Progress, Stream, present};
+use crate::replication::{Piece, Progress, Request, Stream, keep_tail, present};
 use crate::server::Node;
 use crate::session::micros_since_1970;
 use crate::store::Slot;
@@ -79,7 +79,7 @@ impl Connection {
                 watch!(self).over(self.session.drop_slot(&name, waits)).await?
             }
             Command::Start { slot, from, options } => {
-                watch!(self).over(self.session.lock_slot(&slot, false)).await?;
+                watch!(self).over(self.session.lock_slot(&slot)).await?;
                 let streamed = self.stream(&slot, from, &options).await;
                 let unlocked = self.session.unlock_slot(&slot).await;
                 streamed.and(unlocked)?;
@@ -110,7 +110,10 @@ impl Connection {
     async fn stream(&mut self, name: &str, from: PgLsn, options: &Options) -> Result<()> {
         let (node, pid) = (self.session.node.clone(), self.activity.pid);
         let slot = watch!(self).over(Slot::named(&node.gateway, name)).await?;
-        let (stream, pieces) = watch!(self).over(Stream::open(&self.session, &slot, from, options)).await?;
+        let request = watch!(self).over(Request::new(&self.session, &slot, from, options)).await?;
+        let (past_tail, held) = watch!(self).over(slot.clone().past_tail(&node.gateway)).await?;
+        let held = held.filter(|(end, _)| *end > from.0).map_or_else(Vec::new, |(_, bytes)| bytes);
+        let (stream, pieces) = Stream::open(request.clone(), &past_tail, from.0, held);
         self.session.venue.heavy().await;
         // It is no statement that could time out.
         self.deadline = Deadline::default();
@@ -122,6 +125,7 @@ impl Connection {
             ended = self.relay(pieces, &progress) => ended,
             Err(error) = stream.run() => Err(error),
             Err(error) = keep_saving(&node, &progress, pid) => Err(error),
+            never = keep_tail(&node, &request, &progress) => match never {},
         };
         let mut slot = progress.into_inner().slot;
         if let Some(error) = ended.as_mut().err().filter(|error| error.state == SqlState::SNAPSHOT_TOO_OLD) {
@@ -162,7 +166,10 @@ impl Connection {
             });
             let (event, mut progress) = (event.await?, progress.lock());
             let wants_reply = match event {
-                Event::Piece(Piece { bytes, reached, ends_inside, shapes }) => {
+                Event::Piece(Piece { bytes, reached, ends_inside, shapes, .. }) => {
+                    if !bytes.is_empty() {
+                        progress.moved = Instant::now();
+                    }
                     is_inside = ends_inside;
                     self.writer.buffer().extend(bytes);
                     progress.note_sent(reached, shapes);

@@ -63,7 +63,7 @@ pub async fn await_slots(node: &Node, base: &Catalog, new: &Catalog, wait: Wait)
         return Ok(());
     }
     let deadline = Instant::now() + if let Wait::For(time) = wait { time.min(PATIENCE) } else { PATIENCE };
-    let mut slots = Slot::all(&node.gateway).await?;
+    let mut slots = Slot::all_past_tails(&node.gateway).await?;
     for (table, joined) in endings {
         let mut passed = 0;
         while let Some(slot) = slots.get(passed) {
@@ -71,7 +71,7 @@ pub async fn await_slots(node: &Node, base: &Catalog, new: &Catalog, wait: Wait)
                 passed += 1;
             } else if reader_of(node, slot).is_some() && Instant::now() < deadline {
                 sleep(ROUND).await;
-                (slots, passed) = (Slot::all(&node.gateway).await?, 0);
+                (slots, passed) = (Slot::all_past_tails(&node.gateway).await?, 0);
             } else {
                 return Err(error!(
                     OBJECT_IN_USE,

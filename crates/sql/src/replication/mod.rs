@@ -2,13 +2,14 @@
 //!
 //! `slot` makes and drops slots, and saves what their clients confirm. `stream` merges tables' changes into transactions,
 //! and `source` orders those of one table. `leaving` holds a table back for its slots, and `sendable` refuses what they would miss.
-//! `connection/replication.rs` talks to the client.
+//! `tail` spares a slot whose client does not confirm its last transaction. `connection/replication.rs` talks to the client.
 
 mod leaving;
 mod sendable;
 mod slot;
 mod source;
 mod stream;
+mod tail;
 
 use lg_catalog::Catalog;
 use lg_rows::Position;
@@ -17,7 +18,8 @@ use lg_types::{PgLsn, Result, error};
 pub use self::leaving::await_slots;
 pub use self::sendable::check_can_be_sent;
 pub use self::slot::{Exported, Progress, SLOTS, slots};
-pub use self::stream::{Piece, Stream};
+pub use self::stream::{Piece, Request, Stream};
+pub use self::tail::keep_tail;
 use crate::server::Node;
 
 /// Subscribers choose their queries and commands by the version that a replication connection reports. Those for this

@@ -11,12 +11,14 @@ use lg_types::{Error, Key, Mode, PgLsn, Result, SqlState, Timestamp, error};
 use lg_value::Value;
 use lg_wire::pgoutput::CHANGES_LEAD;
 use lg_wire::replication::SnapshotUse;
+use tokio::task::JoinHandle;
+use tokio::time::Instant;
 
 use super::check_may_replicate;
 use crate::activity::Ending;
 use crate::server::Node;
 use crate::session::{Block, Session};
-use crate::store::{self, Section, Shapes, Slot};
+use crate::store::{self, Section, Shapes, Slot, Tail};
 
 /// A client that has just left one connection may come with the next before its slot is free.
 const HANDOVER: Duration = Duration::from_secs(2);
@@ -48,6 +50,50 @@ fn check_name(name: &str) -> Result<()> {
             )));
     }
     Ok(())
+}
+
+async fn lock(
+    txn: &mut lg_txn::Session,
+    name: &str,
+    waits: bool,
+    on_loss: impl Fn() + Clone + Send + Sync + 'static,
+) -> Result<()> {
+    check_name(name)?;
+    let wait = if waits { Wait::Forever } else { Wait::For(HANDOVER) };
+    loop {
+        match txn
+            .advisory_lock(lock_of(name), Mode::Exclusive, LockScope::Session, wait, on_loss.clone())
+            .await
+        {
+            // A slow owner says nothing of another session.
+            Err(late) if lg_txn::went_unanswered(&late) => {}
+            Err(taken) if taken.state == SqlState::LOCK_NOT_AVAILABLE => {
+                return Err(error!(
+                    OBJECT_IN_USE,
+                    "replication slot \"{name}\" is active in another session"
+                ));
+            }
+            locked => return locked,
+        }
+    }
+}
+
+/// A slot that is being made, by its name and time. It goes again if that fails or is cancelled.
+struct Unfinished(Arc<Node>, Option<(String, Timestamp)>);
+
+impl Unfinished {
+    fn remove(&mut self) -> Option<JoinHandle<Result<()>>> {
+        let ((name, created), gateway) = (self.1.take()?, self.0.gateway.clone());
+        Some(tokio::spawn(async move {
+            Slot::update(&gateway, &name, |old| Ok(old.filter(|own| own.created != created))).await
+        }))
+    }
+}
+
+impl Drop for Unfinished {
+    fn drop(&mut self) {
+        self.remove();
+    }
 }
 
 impl Session {
@@ -88,14 +134,20 @@ impl Session {
         // A table that leaves waits only for the slots that it sees, so the row must be older than the snapshot.
         let (first, _) = self.slot_from_now(name, SnapshotUse::Nothing).await?;
         let (gateway, created) = (self.node.gateway.clone(), first.created);
-        Slot::update(&gateway, name, |old| match old {
-            Some(_) => Err(error!(DUPLICATE_OBJECT, "replication slot \"{name}\" already exists")),
-            None => Ok(Some(first)),
-        })
-        .await?;
-        let begun = self.begin_slot(name, created, snapshot).await;
-        if begun.is_err() {
-            Slot::update(&gateway, name, |old| Ok(old.filter(|own| own.created != created))).await?;
+        let mut unfinished = Unfinished(self.node.clone(), Some((name.into(), created)));
+        let begun = async {
+            Slot::update(&gateway, name, |old| match old {
+                Some(_) => Err(error!(DUPLICATE_OBJECT, "replication slot \"{name}\" already exists")),
+                None => Ok(Some(first)),
+            })
+            .await?;
+            self.begin_slot(name, created, snapshot).await
+        };
+        let begun = begun.await;
+        if begun.is_ok() {
+            unfinished.1 = None;
+        } else if let Some(removal) = unfinished.remove() {
+            removal.await.map_err(Error::internal)??;
         }
         begun
     }
@@ -150,38 +202,27 @@ impl Session {
     }
 
     pub async fn drop_slot(&mut self, name: &str, waits: bool) -> Result<()> {
-        self.lock_slot(name, waits).await?;
-        let dropped = Slot::update(&self.node.gateway, name, |old| {
-            old.map(|_| None).ok_or_else(|| Slot::missing(name))
-        })
-        .await;
-        self.unlock_slot(name).await.and(dropped)
+        self.check_may_use_slots().await?;
+        let (mut apart, name) = (self.node.gateway.session(crate::ADMIN), name.to_owned());
+        lock(&mut apart, &name, waits, || {}).await?;
+        // A cancel must not leave it locked.
+        let dropping = tokio::spawn(async move {
+            let gateway = apart.gateway().clone();
+            let dropped =
+                Slot::update(&gateway, &name, |old| old.map(|_| None).ok_or_else(|| Slot::missing(&name)))
+                    .await;
+            // One that stays is of no later slot.
+            let _ = Tail::save(&gateway, &name, None).await;
+            apart.advisory_unlock(lock_of(&name), Mode::Exclusive).await.and(dropped)
+        });
+        dropping.await.map_err(Error::internal)?
     }
 
     /// The session ends if it ever loses the lock, as it does when its node is cut off.
-    pub async fn lock_slot(&mut self, name: &str, waits: bool) -> Result<()> {
+    pub async fn lock_slot(&mut self, name: &str) -> Result<()> {
         self.check_may_use_slots().await?;
-        check_name(name)?;
-        let wait = if waits { Wait::Forever } else { Wait::For(HANDOVER) };
-        loop {
-            let activity = self.activity.clone();
-            let on_loss = move || activity.end(Ending::LostLock);
-            match self
-                .txn
-                .advisory_lock(lock_of(name), Mode::Exclusive, LockScope::Session, wait, on_loss)
-                .await
-            {
-                // A slow owner says nothing of another session.
-                Err(late) if lg_txn::went_unanswered(&late) => {}
-                Err(taken) if taken.state == SqlState::LOCK_NOT_AVAILABLE => {
-                    return Err(error!(
-                        OBJECT_IN_USE,
-                        "replication slot \"{name}\" is active in another session"
-                    ));
-                }
-                locked => return locked,
-            }
-        }
+        let activity = self.activity.clone();
+        lock(&mut self.txn, name, false, move || activity.end(Ending::LostLock)).await
     }
 
     pub async fn unlock_slot(&mut self, name: &str) -> Result<()> {
@@ -194,13 +235,15 @@ pub struct Progress {
     pub slot: Slot,
     /// Every transaction before this has gone to the client.
     pub sent: Timestamp,
+    /// When it was last sent one, or confirmed any.
+    pub moved: Instant,
     /// Those that the slot has yet to reach, each with the position from which it holds.
     shapes: VecDeque<(Timestamp, Shapes)>,
 }
 
 impl Progress {
     pub fn new(slot: Slot) -> Progress {
-        Progress { sent: slot.confirmed, slot, shapes: VecDeque::new() }
+        Progress { sent: slot.confirmed, slot, moved: Instant::now(), shapes: VecDeque::new() }
     }
 
     pub fn note_sent(&mut self, reached: Timestamp, shapes: Vec<(Timestamp, Shapes)>) {
@@ -211,7 +254,7 @@ impl Progress {
     pub fn confirm(&mut self, flushed: Timestamp) {
         let flushed = flushed.min(self.sent);
         if flushed > self.slot.confirmed {
-            (self.slot.confirmed, self.slot.is_lost) = (flushed, false);
+            (self.slot.confirmed, self.slot.is_lost, self.moved) = (flushed, false, Instant::now());
             while let Some((_, shapes)) = self.shapes.pop_front_if(|(from, _)| *from <= flushed) {
                 self.slot.shapes = shapes;
             }
@@ -239,11 +282,11 @@ pub(super) fn reader_of(node: &Node, slot: &Slot) -> Option<u32> {
 
 /// The rows of `pg_replication_slots`.
 pub async fn slots(node: &Node, catalog: &Catalog) -> Result<Vec<Vec<Value>>> {
-    let describe = |slot: Slot| {
+    let describe = |slot: Slot, reads_from: Timestamp| {
         let pid = reader_of(node, &slot);
         let mut feeds =
             slot.shapes.tables.keys().filter_map(|&oid| catalog.entry(oid)?.table()?.feed.as_ref());
-        let status = match feeds.any(|feed| node.host.age(slot.confirmed) > feed.retention) {
+        let status = match feeds.any(|feed| node.host.age(reads_from) > feed.retention) {
             _ if slot.is_lost => "lost",
             true => "unreserved",
             false => "reserved",
@@ -257,7 +300,12 @@ pub async fn slots(node: &Node, catalog: &Catalog) -> Result<Vec<Vec<Value>>> {
         let state = [restart, confirmed, status.into(), Value::Null, false.into(), false.into()];
         names.into_iter().chain(reader).chain(state).collect()
     };
-    Ok(Slot::all(&node.gateway).await?.into_iter().map(describe).collect())
+    let mut rows = Vec::new();
+    for slot in Slot::all(&node.gateway).await? {
+        let reads_from = slot.clone().past_tail(&node.gateway).await?.0.confirmed;
+        rows.push(describe(slot, reads_from));
+    }
+    Ok(rows)
 }
 
 #[cfg(test)]

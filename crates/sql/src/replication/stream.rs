@@ -30,6 +30,8 @@ pub struct Piece {
     /// It completes every transaction before this.
     pub reached: Timestamp,
     pub ends_inside: bool,
+    /// The position after each transaction whose last message it has.
+    pub commits: Vec<Timestamp>,
     /// Each holds from its position on.
     pub shapes: Vec<(Timestamp, Shapes)>,
 }
@@ -42,6 +44,7 @@ pub(super) struct Sink {
     /// The client has the present transaction already, though its slot does not say so.
     pub is_muted: bool,
     is_inside: bool,
+    commits: Vec<Timestamp>,
     reached: Timestamp,
     shapes: Vec<(Timestamp, Shapes)>,
     pieces: mpsc::Sender<Piece>,
@@ -50,7 +53,8 @@ pub(super) struct Sink {
 impl Sink {
     async fn send(&mut self) -> Result<()> {
         let (bytes, shapes) = (std::mem::take(&mut self.bytes), std::mem::take(&mut self.shapes));
-        let piece = Piece { bytes, reached: self.reached, ends_inside: self.is_inside, shapes };
+        let commits = std::mem::take(&mut self.commits);
+        let piece = Piece { bytes, reached: self.reached, ends_inside: self.is_inside, commits, shapes };
         self.pieces.send(piece).await.map_err(Error::internal)?;
         // A long transaction must not keep the thread.
         tokio::task::yield_now().await;
@@ -62,11 +66,19 @@ impl Sink {
     }
 }
 
-pub struct Stream {
+/// What a client has asked for.
+#[derive(Clone)]
+pub struct Request {
     node: Arc<Node>,
     role: (Arc<str>, Oid),
-    database: Oid,
     publications: Vec<String>,
+    context: Context,
+    is_binary: bool,
+}
+
+pub struct Stream {
+    request: Request,
+    database: Oid,
     /// The client asks for nothing before this.
     from: Timestamp,
     sources: Vec<Source>,
@@ -77,13 +89,13 @@ pub struct Stream {
     sink: Sink,
 }
 
-impl Stream {
-    pub async fn open(
+impl Request {
+    pub async fn new(
         session: &Session,
         slot: &Slot,
         PgLsn(from): PgLsn,
         options: &Options,
-    ) -> Result<(Stream, mpsc::Receiver<Piece>)> {
+    ) -> Result<Request> {
         let (mut has_version, mut publications, mut is_binary) = (false, None, false);
         for (name, value) in options {
             match (name.as_str(), value.as_str()) {
@@ -115,30 +127,32 @@ impl Stream {
                 PgLsn(from)
             ));
         }
+        let (role, context) = ((session.role.clone(), session.role_oid), session.present_context());
+        Ok(Request { node, role, publications, context, is_binary })
+    }
+}
+
+impl Stream {
+    /// It begins with the messages `bytes`, and then sends what follows both the slot's position and `from`.
+    pub fn open(
+        request: Request,
+        slot: &Slot,
+        from: Timestamp,
+        bytes: Vec<u8>,
+    ) -> (Stream, mpsc::Receiver<Piece>) {
         let (pieces, receiver) = mpsc::channel(1);
-        let (bytes, shapes, is_muted, is_inside) = Default::default();
-        let context = session.present_context();
+        let (commits, shapes, is_muted, is_inside) = Default::default();
+        let (Request { context, is_binary, .. }, reached) = (request.clone(), slot.confirmed);
         let stream = Stream {
-            node,
-            role: (session.role.clone(), session.role_oid),
+            request,
             database: slot.database,
-            publications,
             from,
             sources: Vec::new(),
             shapes: slot.shapes.clone(),
             numbers: None,
-            sink: Sink {
-                bytes,
-                context,
-                is_binary,
-                is_muted,
-                is_inside,
-                reached: slot.confirmed,
-                shapes,
-                pieces,
-            },
+            sink: Sink { bytes, context, is_binary, is_muted, is_inside, commits, reached, shapes, pieces },
         };
-        Ok((stream, receiver))
+        (stream, receiver)
     }
 
     /// It fails with `SNAPSHOT_TOO_OLD` only if the next changes are gone.
@@ -151,7 +165,7 @@ impl Stream {
     }
 
     async fn round(&mut self) -> Result<()> {
-        let node = self.node.clone();
+        let node = self.request.node.clone();
         let storage = self.sources.iter().map(|own| own.follower.envelope.shape.storage);
         let until = node.gateway.time_of(&Vec::from_iter(storage.chain([TableId::CATALOG]))).await?;
         // Afterwards no table can join a publication by that time unnoticed.
@@ -191,10 +205,11 @@ impl Stream {
     }
 
     fn follow_catalog(&mut self, catalog: &Catalog) -> Result<()> {
-        let (role, oid) = &self.role;
+        let (role, oid) = &self.request.role;
         check_may_replicate(catalog, catalog.entry(*oid).map_or("", |_| role))?;
         let number = |name: &String| catalog.publication(self.database, name).map(|own| own.oid);
-        let numbers = self.numbers.insert(self.publications.iter().map(number).collect::<Result<_>>()?);
+        let numbers =
+            self.numbers.insert(self.request.publications.iter().map(number).collect::<Result<_>>()?);
         let mut open = BTreeMap::from_iter(self.sources.drain(..).map(|own| (own.follower.oid, own)));
         let mut sources = Vec::new();
         for table in catalog.tables() {
@@ -204,7 +219,7 @@ impl Stream {
                 Some(source) => source,
                 None => {
                     let since = self.shapes.since(table.oid, joined);
-                    Source::open(&self.node, (catalog, table), joined.at, (self.sink.reached, since))?
+                    Source::open(&self.request.node, (catalog, table), joined.at, (self.sink.reached, since))?
                 }
             };
             let own = catalog.publications_of(table).filter(|(own, _)| numbers.contains(&own.oid));
@@ -224,7 +239,7 @@ impl Stream {
     }
 
     async fn send_transaction(&mut self, [at, until]: [Timestamp; 2]) -> Result<()> {
-        let (node, sink, now) = (&*self.node, &mut self.sink, micros_since_1970());
+        let (node, sink, now) = (&*self.request.node, &mut self.sink, micros_since_1970());
         let mut transaction = Transaction::new(at, now - node.host.age(at).as_micros() as i64, now);
         let (mut truncated, mut has_new_shape) = (Vec::new(), false);
         (sink.is_muted, sink.is_inside) = (at < self.from, true);
@@ -244,7 +259,9 @@ impl Stream {
             source.send(node, sink, &mut transaction, [at, until]).await?;
         }
         (sink.reached, sink.is_inside) = (transaction.end(), false);
+        let length = sink.bytes.len();
         transaction.commit(&mut sink.bytes);
+        sink.commits.extend((sink.bytes.len() > length).then_some(sink.reached));
         if has_new_shape {
             self.note_shapes();
         }

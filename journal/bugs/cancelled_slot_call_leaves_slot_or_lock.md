@@ -1,0 +1,8 @@
+# A cancelled call left a slot, or its lock
+
+- **Found by** a model that tested slots beside migrations.
+- **Showed:** a slot existed after its creation had failed with `57014`. After a cancelled drop, others got `55006` until that connection ended.
+- **Cause:** both cleaned up after an error, but a cancel drops their futures.
+- **Fix:** a guard removes an unfinished slot. A drop takes its lock apart, and then runs to its end.
+- **Cost:** a drop that is cancelled late may have taken place.
+- **Test:** `tests/faults/fixed/cancelled_slot_call_leaves_slot_or_lock.py`.
