@@ -50,7 +50,7 @@ A table has one marker for each commit, and the catalog knows only its shapes be
 | **The draft lists its steps, and the marker carries a note of them** | Chosen. What no note can express is refused by one check at the commit |
 
 The note is the row that the marker deletes, which other readers pass over, so it needs no new format. It says whether new storage is a copy, and in which shapes the old and the new storage were written.
-A new table gets a marker too, if its rows were saved ahead of the commit. A restore from an archive fills its tables by many commits, which a reader cannot merge, so it is refused.
+A new table gets a marker too, if its rows were saved ahead of the commit. A restore from an archive fills its tables by many commits, which a reader cannot merge, so it copies those that a slot may read.
 
 ## A table that leaves
 

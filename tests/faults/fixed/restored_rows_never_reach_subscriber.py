@@ -1,5 +1,5 @@
 """A cluster publishes all its tables, and has a slot. A whole archive is restored into it, and one more row is written.
-The slot's reader must get the restored row too, or an error, and not only the later one.
+The slot's reader must get the restored row too, and not only the later one.
 With CONTROL=1 the restore is of a portable backup."""
 
 import asyncio
@@ -16,7 +16,9 @@ KIND = [] if os.environ.get("CONTROL") else ["archive"]
 async def main(c):
     where = [f"{c.root}/saved", "--url", c.url(1)]
     assert (
-        await ask(c, 1, "CREATE TABLE t (id int PRIMARY KEY, note text); INSERT INTO t VALUES (1, 'restored-row')")
+        await ask(
+            c, 1, "CREATE TABLE t (id int PRIMARY KEY, note text UNIQUE); INSERT INTO t VALUES (1, 'restored-row')"
+        )
         == []
     )
     assert (said := cli(*KIND, "backup", *where))[0] == 0, said
@@ -32,7 +34,7 @@ async def main(c):
     read = subprocess.run(["pg_recvlogical", "-d", c.url(2), *flags], capture_output=True, timeout=60)
     got = [word for word in ("restored-row", "later-row") if word.encode() in read.stdout]
     print("pg_recvlogical:", read.returncode, read.stderr.decode())
-    return verdict("both rows, or an error", got, said[0] or got != ["later-row"])
+    return verdict("both rows", got, got == ["restored-row", "later-row"])
 
 
 with cluster("--memory-mib 256 --row-cache-mib 16 --threads 1", 6) as c:

@@ -10,6 +10,7 @@ use lg_types::{Error, Result, error};
 use super::{Draft, Editor, check_name};
 use crate::server::Node;
 use crate::settings::boolean;
+use crate::store::Slot;
 
 fn set_options(publication: &mut Publication, options: &[StorageOption]) -> Result<()> {
     for (name, value) in options {
@@ -112,6 +113,24 @@ impl Editor<'_> {
             .filter(|own| !own.publications.contains_key(&publication.oid));
         let others = others.map(|table| table.name.clone()).collect();
         self.set_members(publication.oid, &others, true).await
+    }
+
+    /// An archive's rows come by many commits, which no slot can send as one. So a table that one may read is copied.
+    pub(super) async fn publish_restored(&mut self, tables: Vec<FullName>) -> Result<()> {
+        let slots = Slot::all(&self.session.node.gateway).await?;
+        self.before = self.catalog.clone();
+        for name in tables {
+            let mut table = Table::clone(self.catalog.table(&name)?);
+            self.catalog.publish_new(&mut table);
+            let database = self.catalog.may_publish(&table).filter(|_| table.is_joining());
+            if slots.iter().any(|slot| Some(slot.database) == database) {
+                self.rewrite(&table.clone(), &mut table, &[]).await?;
+                self.put_table(&table);
+            } else {
+                self.note_restored(&table);
+            }
+        }
+        Ok(())
     }
 
     pub(super) async fn rename_publication(&mut self, old: &Publication, to: &str) -> Result<()> {

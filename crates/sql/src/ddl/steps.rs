@@ -22,7 +22,7 @@ enum Action {
     },
     /// One of its publications gets another name, or other operations.
     Republish,
-    /// From an archive, by commits that no slot can send as one.
+    /// From an archive, while no slot could read it.
     Restore,
 }
 
@@ -186,8 +186,7 @@ impl Steps<'_> {
         if self.all.is_empty() {
             None
         } else if self.all.iter().any(|own| matches!(own, Action::Restore)) {
-            sends(Operation::Insert)
-                .then_some("Rows from an archive are not sent. Drop the slot, and copy again afterwards.")
+            sends(Operation::Insert).then_some("The slot was made during the restore. Run that again.")
         } else if self.shape_of_writes(new.id, Some(new.shape(catalog))).is_none() {
             Some("They were made both before and after a change of name. Commit in between.")
         } else if self.has_move(Mover::Truncation) {

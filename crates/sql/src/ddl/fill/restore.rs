@@ -49,15 +49,13 @@ impl Executor<'_> {
         editor.catalog.version = version;
         removed.into_iter().for_each(|oid| editor.catalog.remove(oid));
         let publications = Vec::from_iter(added.iter().filter_map(Entry::publication).cloned());
+        let mut tables = Vec::new();
         for entry in added {
             if let Some(mut table) = entry.table().map(|table| Table::clone(table)) {
                 let indexes = table.indexes.iter_mut().map(|index| &mut index.id);
                 indexes.chain([&mut table.id]).for_each(|id| *id = storage[id]);
                 editor.put_table(&table);
-                // A single table comes back beside the original, as something to read.
-                if restore.only.is_none() {
-                    editor.note_restored(&table);
-                }
+                tables.push(table.name);
             } else if let Some(sequence) = entry.sequence() {
                 editor.restore_counter(sequence, &rows).await?;
             } else {
@@ -67,6 +65,7 @@ impl Executor<'_> {
         for publication in publications {
             editor.publish_other_tables(&publication).await?;
         }
+        Box::pin(editor.publish_restored(tables)).await?;
         editor.publish();
         Ok(())
     }
