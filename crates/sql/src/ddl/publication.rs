@@ -200,7 +200,9 @@ impl Editor<'_> {
     ) -> Result<()> {
         for name in tables {
             let mut table = self.lease_table(name).await?;
-            table.publications.remove(&publication);
+            if table.publications.remove(&publication) == Some(Joined::default()) && !joins {
+                self.note_withdrawn(&table);
+            }
             table.publications.extend(joins.then(|| (publication, Joined::default())));
             table.imply_feed();
             self.put_table(&table);

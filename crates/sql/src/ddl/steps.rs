@@ -22,6 +22,8 @@ enum Action {
     },
     /// One of its publications gets another name, or other operations.
     Republish,
+    /// It leaves a publication that it has joined in this transaction.
+    Withdraw,
     /// From an archive, while no slot could read it.
     Restore,
 }
@@ -81,6 +83,10 @@ impl Editor<'_> {
         self.note_step(table, Action::Republish);
     }
 
+    pub(super) fn note_withdrawn(&mut self, table: &Table) {
+        self.note_step(table, Action::Withdraw);
+    }
+
     pub(super) fn note_restored(&mut self, table: &Table) {
         self.note_step(table, Action::Restore);
     }
@@ -90,6 +96,8 @@ impl Editor<'_> {
 pub struct Steps<'a> {
     /// As it was before the transaction.
     old: Option<&'a Table>,
+    /// That which it has now.
+    storage: Option<TableId>,
     all: Vec<&'a Action>,
     txn: &'a lg_txn::Session,
 }
@@ -97,7 +105,8 @@ pub struct Steps<'a> {
 impl Draft {
     pub fn steps_of<'a>(&'a self, table: Oid, txn: &'a lg_txn::Session) -> Steps<'a> {
         let all = self.steps.iter().filter(|own| own.table == table).map(|own| &own.action).collect();
-        Steps { old: self.base.entry(table).and_then(Entry::table).map(|own| &**own), all, txn }
+        let [old, new] = [&self.base, &self.current].map(|own| own.entry(table).and_then(Entry::table));
+        Steps { old: old.map(|own| &**own), storage: new.map(|own| own.id), all, txn }
     }
 }
 
@@ -127,9 +136,14 @@ impl Steps<'_> {
         self.all.iter().any(|own| matches!(own, Action::Republish))
     }
 
+    pub fn withdraw(&self) -> bool {
+        self.all.iter().any(|own| matches!(own, Action::Withdraw))
+    }
+
     /// Whether the transaction has written to the table, or has truncated it.
     pub fn change_rows(&self) -> bool {
-        let mut storage = self.old.map(|own| own.id).into_iter().chain(self.moves().map(|(_, [_, to])| to));
+        let moved = self.moves().flat_map(|(_, both)| both);
+        let mut storage = self.old.map(|own| own.id).into_iter().chain(moved).chain(self.storage);
         self.has_move(Mover::Truncation) || storage.any(|id| self.has_written(id))
     }
 

@@ -8,16 +8,21 @@ use crate::ddl::Draft;
 use crate::session::Session;
 use crate::store::Slot;
 
+const LEAVES: &str = "Commit them before the table leaves its publication.";
+
 /// Call under the lease on the catalog's version, for which a new slot waits.
 pub async fn check_can_be_sent(session: &mut Session, draft: &Draft) -> Result<()> {
     let (base, current, mut unsendable) = (&*draft.base, &*draft.current, Vec::new());
     for (table, joined) in endings(base, current) {
         if draft.steps_of(table.oid, &session.txn).change_rows() {
-            unsendable.push((base, table, joined, "Commit them before the table leaves its publication."));
+            unsendable.push((base, table, joined, LEAVES));
         }
     }
     for table in base.edits(current).filter_map(|edit| edit.new.and_then(Entry::table)) {
         let steps = draft.steps_of(table.oid, &session.txn);
+        if steps.withdraw() && steps.change_rows() {
+            unsendable.push((current, table, Joined::default(), LEAVES));
+        }
         for (publication, joined) in current.publications_of(table) {
             // It may have been changed back.
             let reason = match joined != Joined::default() && steps.republish() && steps.change_rows() {
