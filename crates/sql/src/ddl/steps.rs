@@ -150,26 +150,22 @@ impl Steps<'_> {
     /// The one shape in which all writes to `storage` can be sent: that of the last, with any column that earlier ones had.
     /// `present` is the shape that it has now, if it is still in use.
     fn shape_of_writes(&self, storage: TableId, present: Option<Shape>) -> Option<Shape> {
-        let (writes, mut earlier, mut last) = (self.txn.writes_so_far(storage), Vec::new(), present);
-        for action in &self.all {
-            match action {
-                Action::Reshape(shape, then) if shape.storage == storage && *then == writes => {
-                    last = Some(Shape::clone(shape));
-                    break;
-                }
-                // A truncation or a copy needs only the table's name.
-                Action::Reshape(shape, then) if shape.storage == storage => {
-                    earlier.push((shape, if then.is_empty() { &[] } else { &shape.columns[..] }))
-                }
-                _ => {}
-            }
-        }
-        let mut last = last?;
-        for (shape, columns) in earlier.into_iter().rev() {
+        let reshapes = self.all.iter().filter_map(|action| match action {
+            Action::Reshape(shape, writes) if shape.storage == storage => Some((&**shape, writes)),
+            _ => None,
+        });
+        let writes = self.txn.writes_so_far(storage);
+        let mut written = Vec::from_iter(reshapes.chain(present.as_ref().map(|shape| (shape, &writes))));
+        written.dedup_by_key(|(_, writes)| *writes);
+        let mut last = written.pop()?.0.clone();
+        for (shape, writes) in written.into_iter().rev() {
             if (&shape.schema, &shape.name) != (&last.schema, &last.name) {
                 return None;
             }
-            for (at, column) in columns.iter().enumerate().filter(|(_, own)| !own.hidden) {
+            // A truncation or a copy needs only the table's name.
+            for (at, column) in
+                shape.columns.iter().enumerate().filter(|(_, own)| !own.hidden && !writes.is_empty())
+            {
                 if !last.columns[at].hidden && last.columns[at].name != column.name {
                     return None;
                 } else if last.columns.iter().all(|own| own.name != column.name) {
