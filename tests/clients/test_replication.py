@@ -172,6 +172,26 @@ def test_a_table_that_leaves_waits_for_a_subscriber(url, db, copy):
             assert copy.execute(f"TABLE {table}").fetchall() == [(1,)]
 
 
+def test_a_commit_that_waits_for_a_slot_obeys_its_timeout(url, db):
+    publish(db, "CREATE TABLE t (id int PRIMARY KEY); LISTEN migrated")
+    db.execute("INSERT INTO t VALUES (1)")
+    db.execute("INSERT INTO t VALUES (2)")
+    with Stream(url, "s", "p"), connect(url) as other:
+        until(lambda: one(db, "SELECT active FROM pg_replication_slots"), "the slot is not shown as active")
+        other.execute("BEGIN; DROP TABLE t; NOTIFY migrated, 'undone'; SET LOCAL statement_timeout = '500ms'")
+        with pytest.raises(errors.QueryCanceled):
+            other.execute("COMMIT")
+        other.execute("INSERT INTO t VALUES (3); NOTIFY migrated, 'later'")
+    assert [own.payload for own in db.notifies(timeout=60, stop_after=1)] == ["later"]
+
+
+def test_a_load_of_deletions_and_inserts_of_the_same_keys_are_both_sent(url, db):
+    fill = "INSERT INTO t SELECT generate_series(1, {})"
+    publish(db, f"CREATE TABLE t (id int PRIMARY KEY); {fill.format(320_000)}", "TABLE t WITH (publish = 'insert')")
+    db.execute(f"DELETE FROM t; {fill.format(110_000)}")
+    assert [len(transaction) for transaction in sent(url, db)] == [110_000]
+
+
 def test_a_client_need_not_confirm_its_last_transaction(url, db):
     """Debezium without heartbeats does not."""
     tables = "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int PRIMARY KEY) WITH (keep_changes = '1 hour')"
