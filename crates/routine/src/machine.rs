@@ -26,7 +26,7 @@ pub trait Machine: Send {
 
     fn context(&self) -> Context;
 
-    fn tell(&mut self, level: Level, message: Error);
+    fn tell(&mut self, level: Level, message: Error) -> BoxFuture<'_, Result<()>>;
 
     /// Comes before each step, so that a loop leaves time for others, and for a cancel.
     fn step(&mut self) -> BoxFuture<'_, Result<()>>;

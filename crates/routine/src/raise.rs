@@ -58,7 +58,7 @@ impl Call<'_> {
             raised = raised.breaking(&table.unwrap_or_default(), &part.unwrap_or_default());
         }
         match level {
-            Some(level) => self.machine.tell(*level, raised),
+            Some(level) => self.machine.tell(*level, raised).await?,
             None => return Err(raised),
         }
         Ok(())

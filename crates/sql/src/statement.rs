@@ -680,7 +680,7 @@ impl Session {
         };
         let (unreadable, meanings) = (self.unreadable_indexes(), Meanings::of(&bound, catalog));
         let names_routines = !bound.routines.is_empty();
-        let program = Program::new(bound, &unreadable)?;
+        let program = Program::new(bound, catalog, &unreadable)?;
         let reliance = match &program.point {
             _ if reads_views || system.shows_catalog() => Reliance::OnLatest,
             _ if names_routines => Reliance::OnAll,

@@ -69,6 +69,8 @@ pub(crate) struct Footprint {
     pub bars_readers: bool,
     /// No other transaction's lock on the whole table ended after this, as far as its leases tell.
     pub unlocked: Timestamp,
+    /// The same, without the locks that a new owner has only assumed.
+    pub seen_unlocked: Timestamp,
 }
 
 pub(crate) enum Replaced {

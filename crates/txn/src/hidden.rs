@@ -20,18 +20,37 @@ impl WritesSoFar {
     }
 }
 
-/// What a transaction had buffered for all its tables at some time.
+/// What a transaction had written to all its tables at some time.
 #[derive(Clone)]
-pub struct AllWrites(Box<HashMap<TableId, Unsaved>>);
+pub struct AllWrites {
+    buffered: Box<HashMap<TableId, Unsaved>>,
+    /// The table of each load.
+    loaded: Vec<TableId>,
+}
+
+impl AllWrites {
+    /// Those that were buffered.
+    pub fn of(&self, table: TableId) -> Unsaved {
+        self.buffered.get(&table).cloned().unwrap_or_default()
+    }
+}
 
 impl Session {
     /// Starts or stops hiding the writes that follow. A rollback stops it too.
     pub fn hide_writes(&mut self, hides: bool) {
-        self.frame.visible = hides.then(|| self.all_writes().0);
+        self.frame.visible = hides.then(|| self.all_writes().buffered);
     }
 
     pub fn all_writes(&self) -> AllWrites {
-        AllWrites(Box::new(self.txn.tables.iter().map(|(id, own)| (*id, own.writes.clone())).collect()))
+        let tables = || self.txn.tables.iter();
+        AllWrites {
+            buffered: Box::new(tables().map(|(id, own)| (*id, own.writes.clone())).collect()),
+            loaded: tables().flat_map(|(id, own)| own.loads.iter().map(|_| *id)).collect(),
+        }
+    }
+
+    pub fn has_loaded_since(&self, table: TableId, earlier: &AllWrites) -> bool {
+        self.staged(table).len() > earlier.loaded.iter().filter(|own| **own == table).count()
     }
 
     /// As if it had begun to hide writes at `earlier`. A load cannot be hidden, so with any it does nothing.
@@ -43,7 +62,7 @@ impl Session {
 
     /// Hides the writes that were buffered after `earlier`.
     pub fn show_only(&mut self, earlier: AllWrites) {
-        self.frame.visible = Some(earlier.0);
+        self.frame.visible = Some(earlier.buffered);
     }
 
     pub fn hides_writes(&self) -> bool {

@@ -358,6 +358,9 @@ impl Session {
         let footprint = self.txn.footprint(table.id);
         footprint.newest = footprint.newest.max(grant.page.newest);
         footprint.unlocked = footprint.unlocked.max(grant.table_unlocked);
+        if grant.has_seen_table_lock {
+            footprint.seen_unlocked = footprint.seen_unlocked.max(grant.table_unlocked);
+        }
         self.check_not_overtaken(table.id, grant)
     }
 

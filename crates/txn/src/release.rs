@@ -2,7 +2,7 @@
 //!
 //! A release also lifts the connection's fence from the keys. So one that is part of a write waits until that write is
 //! saved, and is undone with it. Otherwise a stale holder's write, or its second try, would pass as an ordinary one.
-//! Any other statement releases where it says so, and puts the fence back if it then fails.
+//! One that comes before deferred triggers waits for those. Any other statement releases where it says so, and puts the fence back if it then fails.
 
 use futures::future::join_all;
 use lg_types::{Result, Span, TableId, Timestamp, Token, seldom};
@@ -18,7 +18,7 @@ impl Session {
     /// Whether the lease was live.
     pub async fn release(&mut self, name: LeaseName) -> Result<bool> {
         if self.leases.has_lost(name.token()) {
-            if self.leases.statement_writes() {
+            if self.leases.keeps_fences() {
                 self.defer(name.token(), None);
             } else {
                 self.leases.released(name.token());
@@ -66,7 +66,7 @@ impl Session {
             released += self.release_counting(table, &now).await?;
             now.into_iter().for_each(|(_, token)| self.leases.released(token));
         }
-        if self.leases.statement_writes() {
+        if self.leases.keeps_fences() {
             self.leases.lost_tokens().into_iter().for_each(|token| _ = self.defer(token, None));
         } else {
             self.leases.refuse_nothing();
@@ -75,7 +75,7 @@ impl Session {
     }
 
     fn must_defer(&self, table: TableId, token: Token) -> bool {
-        self.leases.statement_writes() || self.txn.hold(table, token).is_some()
+        self.leases.keeps_fences() || self.txn.hold(table, token).is_some()
     }
 
     /// `false` if the transaction has released the lease before.

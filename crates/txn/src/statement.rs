@@ -65,21 +65,38 @@ impl Session {
             }
         }
         for (until, spans) in by_time {
-            self.settle(table).await?;
-            let mut outsider = self.gateway.session(&self.role);
-            let spans = outsider.leave_out_equal(table, normalize(spans), laid_over).await?;
-            let has_range = spans.iter().any(|span| matches!(span, Span::Range(_)));
-            let mut scan = outsider.start_scan(Table::system(table), spans, Reading::default())?;
-            if has_range {
-                // Without one, a range of an idle tablet looks new.
-                scan.take_snapshot().await?;
-            }
-            while scan.next(usize::MAX).await?.is_some() {}
-            if scan.newest > until {
+            if self.has_write_after(table, spans, until, laid_over).await? {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// The same for the keys of `table` that the statement has acquired or taken over, and a write after `until`.
+    pub async fn has_granted_write_after(&mut self, table: TableId, until: Timestamp) -> Result<bool> {
+        let granted = self.leases.grants_after(0).filter(|(leased, _)| *leased == table);
+        let spans = Vec::from_iter(granted.map(|(_, span)| span.clone()));
+        Ok(!spans.is_empty() && self.has_write_after(table, spans, until, &Unsaved::default()).await?)
+    }
+
+    async fn has_write_after(
+        &mut self,
+        table: TableId,
+        spans: Vec<Span>,
+        until: Timestamp,
+        laid_over: &Unsaved,
+    ) -> Result<bool> {
+        self.settle(table).await?;
+        let mut outsider = self.gateway.session(&self.role);
+        let spans = outsider.leave_out_equal(table, normalize(spans), laid_over).await?;
+        let has_range = spans.iter().any(|span| matches!(span, Span::Range(_)));
+        let mut scan = outsider.start_scan(Table::system(table), spans, Reading::default())?;
+        if has_range {
+            // Without one, a range of an idle tablet looks new.
+            scan.take_snapshot().await?;
+        }
+        while scan.next(usize::MAX).await?.is_some() {}
+        Ok(scan.newest > until)
     }
 
     /// `spans`, without the keys whose saved rows are just as `writes` has them.

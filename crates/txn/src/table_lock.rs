@@ -96,7 +96,7 @@ impl Session {
 
     /// Whether its leases keep out every lock that the running statement would wait for. A shared lease lets a
     /// `SHARE` lock in, which only a write minds.
-    pub(crate) fn keeps_lock_out(&self, table: TableId) -> bool {
+    pub fn keeps_lock_out(&self, table: TableId) -> bool {
         let has_exclusive = |own: &Footprint| {
             own.keys.values().any(|held| held.mode.covers(Mode::Exclusive))
                 || own.ranges.keys().any(|(mode, _)| mode.covers(Mode::Exclusive))
@@ -162,6 +162,14 @@ impl Session {
     /// See [`Session::note_grant`].
     pub(crate) fn check_not_overtaken(&self, table: TableId, grant: &Grant) -> Result<()> {
         if self.is_late(grant) && !self.keeps_lock_out(table) { Err(table_was_locked()) } else { Ok(()) }
+    }
+
+    /// The same for the grants that statements inside this one have had. `has_acted` is as for [`Session::rely_again`].
+    pub fn check_not_locked_since(&self, table: TableId, since: Timestamp, has_acted: bool) -> Result<()> {
+        let is_late = |own: &Footprint| {
+            own.seen_unlocked > since || !has_acted && own.unlocked > since.max(self.tried_again)
+        };
+        if self.txn.tables.get(&table).is_some_and(is_late) { Err(table_was_locked()) } else { Ok(()) }
     }
 
     fn is_late(&self, grant: &Grant) -> bool {

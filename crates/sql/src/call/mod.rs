@@ -30,7 +30,7 @@ use lg_wire::replication::SnapshotUse;
 pub use advisory::AdvisoryKey;
 pub use counter::{count, freeze_counter, freeze_restarted, start_counter};
 pub use facts::Facts;
-pub use sequence::{SequenceMark, Sequences};
+pub use sequence::{SequenceMark, Sequences, Surplus};
 #[cfg(test)]
 pub use signature::function_names;
 pub use signature::{bind, calls_to_recall_draws, intercept, row_id};
@@ -268,6 +268,7 @@ impl Executor<'_> {
             }
             (_, args) if args.iter().any(Value::is_null) => Ok(Value::Null),
             (Call::NextValue, [Value::Text(name)]) => {
+                let rows_left = if self.attempt.draws_singly { 1 } else { rows_left };
                 sequence::next_value(self.session, named(name), rows_left).await.map(Value::Int)
             }
             (Call::CurrentValue | Call::LastValue, name) => {
@@ -276,6 +277,8 @@ impl Executor<'_> {
                     .map(Value::Int)
             }
             (Call::SetValue, [Value::Text(name), Value::Int(value), called @ ..]) => {
+                // No commit follows that would find out if the value was read after the loss of a lease.
+                self.session.check_answer().await?;
                 // A second try would take back values that others have been given since the first.
                 self.attempt.acted = true;
                 sequence::set_value(self.session, named(name), *value, called != [Value::Bool(false)])

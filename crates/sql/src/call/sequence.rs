@@ -40,6 +40,10 @@ pub struct SequenceMark {
     drawn: usize,
 }
 
+/// What a statement has taken ahead for its rows, while another runs inside it.
+#[derive(Default)]
+pub struct Surplus(Vec<Reserved>);
+
 /// What `currval` and `lastval` answer.
 #[derive(Clone, Default)]
 struct Taken {
@@ -79,6 +83,22 @@ impl Sequences {
         self.seen = None;
         self.reserved.retain(|reserved| reserved.sequence.cache > 1);
         self.reserved.iter_mut().for_each(|reserved| reserved.is_confirmed = false);
+    }
+
+    /// The inner statement draws later, and a name may mean another sequence to it.
+    pub fn set_surplus_aside(&mut self) -> Surplus {
+        self.last_called.0.clear();
+        Surplus(self.reserved.extract_if(.., |reserved| reserved.sequence.cache == 1).collect())
+    }
+
+    /// In place of the inner statement's own. Where that has drawn or set a value, these would come out of order.
+    pub fn put_back(&mut self, Surplus(mut outer): Surplus) {
+        self.set_surplus_aside();
+        let current = &self.taken.current;
+        outer.retain(|Reserved { sequence, next, .. }| {
+            current.contains(&(sequence.oid, next.saturating_sub(sequence.increment)))
+        });
+        self.reserved.append(&mut outer);
     }
 
     /// A sequence whose creation was undone leaves its OID to the next.

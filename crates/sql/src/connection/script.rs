@@ -95,6 +95,9 @@ impl Connection {
                 }
             }
         }
-        self.end_implicit().await
+        let ended = self.end_implicit().await;
+        // Its deferred triggers have run only now.
+        *repeatable &= !self.attempt.acted;
+        ended
     }
 }

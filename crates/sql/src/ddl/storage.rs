@@ -81,7 +81,12 @@ impl Editor<'_> {
     }
 
     /// With `is_in_use`, the grants also confirm its layout, which saves a round while writers wait.
-    async fn lease_rows(&mut self, name: &FullName, reach: Reach, is_in_use: bool) -> Result<Table> {
+    pub(super) async fn lease_rows(
+        &mut self,
+        name: &FullName,
+        reach: Reach,
+        is_in_use: bool,
+    ) -> Result<Table> {
         if self.catalog.has_relation(name) && self.catalog.table(name).is_err() {
             return Err(lg_types::error!(WRONG_OBJECT_TYPE, "\"{name}\" is not a table"));
         }

@@ -72,7 +72,8 @@ impl Executor<'_> {
         query: lg_query::Bound,
         meanings: Option<Arc<Meanings>>,
     ) -> Result<Count> {
-        let program = Program::new(query, &self.session.unreadable_indexes())?.feeding(insert)?;
+        let (catalog, unreadable) = (self.session.catalog(), self.session.unreadable_indexes());
+        let program = Program::new(query, &catalog, &unreadable)?.feeding(insert, &catalog)?;
         let arguments = Arguments::new(Vec::new(), self.session.context());
         self.attempt.meanings.clone_from(&meanings);
         let output = self.run(&program, &arguments).await;

@@ -8,6 +8,7 @@ use lg_catalog::{
 use lg_syntax::ast::{self, CreateTrigger, RoutineKind, RoutineName, TriggerChange};
 use lg_types::{Error, Result, SqlState, error};
 
+use super::reach::Reach;
 use super::{Editor, check_name};
 use crate::resolve::invalid;
 use crate::syntax::refuse;
@@ -125,6 +126,11 @@ impl Editor<'_> {
             self.catalog.check_privilege(&self.session.role, name, Privilege::Truncate)?;
             let Ok(table) = self.catalog.table(name) else { continue };
             all.extend(self.viewer().namespace().triggers(table, &[Event::Truncate], |_| false)?);
+        }
+        // They must see all the rows that go.
+        for name in names.iter().filter(|_| !all.is_empty()) {
+            let table = self.lease_rows(name, Reach::Leases, false).await?;
+            self.session.txn.bar_readers(table.id).await?;
         }
         for triggers in &all {
             self.executor().before_write(triggers, None).await?;

@@ -60,7 +60,9 @@ impl Executor<'_> {
             let (write, rest) = writes[next - 1..].split_first_mut().expect("within the list");
             let mut duties = std::mem::take(&mut self.attempt.duties);
             duties.may_wait = !rest.is_empty() && repeats == rest.len();
+            let acted = self.attempt.acted;
             self.begin(None, false)?;
+            self.attempt.acted = acted;
             (self.attempt.duties, self.attempt.later, self.attempt.repeats) = (duties, Later::All, repeats);
             outputs.push(self.attempt_plan(write, watch).await?);
             if next == leased

@@ -25,6 +25,10 @@ impl Executor<'_> {
         unit: Unit,
         watch: &mut Watch<'_>,
     ) -> Result<Output> {
+        if unit == Unit::Change {
+            (self.attempt.has_defined, self.attempt.level_for_code) =
+                (true, Some(self.session.transaction.level));
+        }
         let output = watch.over(self.checked_utility(command)).await?;
         self.end(None, &output, watch).await?;
         if unit == Unit::Change && !self.attempt.alone {
@@ -225,10 +229,10 @@ impl Executor<'_> {
         if kind.is_some_and(Kind::needs_connection) {
             return Err(Error::unsupported("EXECUTE of a COPY, DECLARE, FETCH, EXECUTE or empty statement"));
         }
-        if matches!(kind, Some(Kind::Planned(planning)) if planning.program.writes_rows()) {
-            self.session.txn.leases.note_write();
-        }
+        let may_write = matches!(kind, Some(Kind::Planned(planning)) if planning.program.may_write());
+        self.note_writes(may_write);
         let bound = self.bind_named(name, given, explain).await?;
+        self.attempt.scope.iter_mut().for_each(|scope| scope.is_ahead = true);
         // The statement is then no transaction by itself, to be saved or started again without them.
         if self.attempt.acted || self.session.transaction.id.is_some() {
             self.session.begin_work();

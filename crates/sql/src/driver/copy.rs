@@ -5,7 +5,7 @@ use lg_types::Result;
 use lg_value::Value;
 
 use super::{Executor, Host, Restart, Unit, Work, changed_definition};
-use crate::program::{Columns, Insert};
+use crate::program::{Code, Columns, Insert};
 use crate::run::{Arguments, Count, Loads, Output, Values};
 use crate::session::Block;
 use crate::watch::Watch;
@@ -35,6 +35,12 @@ impl<H: Host> Work<H> for Copying {
         if executor.session.is_restoring()? {
             self.insert.writing.constraints.retain(|own| !matches!(own, lg_value::Constraint::Check { .. }));
         }
+        let code = Code::in_copy(&self.insert, &executor.session.catalog());
+        if !code.is_empty() && executor.attempt.scope.is_none() {
+            // A load that has begun cannot be taken back.
+            let goes_back = self.loads.is_none() || self.insert.writing.goes_by_rows();
+            executor.open_scope_to_write(code, vec![self.insert.writing.stored.storage()], goes_back);
+        }
         // Until the first rows have a lease the table may change, so those are kept.
         let rows = if executor.attempt.wrote {
             std::mem::take(&mut self.rows)
@@ -43,11 +49,17 @@ impl<H: Host> Work<H> for Copying {
             executor.rely_from(executor.session.node.host.clock.now());
             self.rows.clone()
         };
-        let inserted =
-            watch.over(executor.insert_given(&self.insert, rows, &self.arguments, &mut self.loads)).await;
+        // A load cannot be hidden from code that is not volatile.
+        let loads = if code.has_stable { &mut None } else { &mut self.loads };
+        let inserted = watch.over(executor.insert_given(&self.insert, rows, &self.arguments, loads)).await;
         executor.session.txn.rely_since(None);
         self.inserted += inserted?;
         self.rows.clear();
+        if let Some(scope) = &mut executor.attempt.scope {
+            // Another attempt would lack these rows, and fire the statement's triggers again.
+            scope.give_up_way_back();
+            executor.attempt.wrote = true;
+        }
         Ok(())
     }
 }
@@ -80,8 +92,11 @@ impl Executor<'_> {
         if self.session.transaction.block == Block::None && !self.session.in_script {
             watch.over(self.session.txn.lease_loads()).await?;
         }
-        if self.attempt.is_first && !self.attempt.acted {
-            watch.over(Box::pin(self.session.renew_overtaken_snapshot())).await?;
+        if self.attempt.is_first
+            && !self.attempt.acted
+            && let Some(insert) = copying.insert.closed(&self.session.catalog())
+        {
+            watch.over(Box::pin(self.session.renew_overtaken_snapshot(insert))).await?;
         }
         Ok(output)
     }

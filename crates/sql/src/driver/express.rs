@@ -39,7 +39,7 @@ impl Session {
     /// Whether [`express`] may begin `statement`, if no other follows it in its request.
     pub fn is_express(&self, statement: &Statement) -> bool {
         let has_shape = match &statement.kind {
-            Kind::Planned(Planning { purpose: Purpose::Send, program, .. }) if !program.calls_routines => {
+            Kind::Planned(Planning { purpose: Purpose::Send, program, .. }) if program.closed().is_some() => {
                 matches!(program.point, Some(Point::Read { .. } | Point::Lease(..)))
                     || program.runs_at_owner()
                     || program.releasing.is_some()

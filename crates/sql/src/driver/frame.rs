@@ -6,6 +6,7 @@ use lg_catalog::{Catalog, Oid, Role};
 
 use super::{Attempt, Executor, Host};
 use crate::activity::Activity;
+use crate::call::Surplus;
 use crate::routine::Nesting;
 use crate::session::Session;
 use crate::settings::Isolation;
@@ -27,6 +28,7 @@ struct Suspended<'a> {
     level: Isolation,
     nesting: Nesting,
     txn: lg_txn::Frame,
+    surplus: Surplus,
 }
 
 /// Has one statement run in a frame. The outer statement's [`Watch`] has its socket and its deadline.
@@ -56,6 +58,7 @@ impl Executor<'_> {
             level: session.transaction.level,
             nesting: session.transaction.nesting.clone(),
             txn: std::mem::take(&mut session.txn.frame),
+            surplus: session.sequences.set_surplus_aside(),
         };
         Frame { session, attempt, outer }
     }
@@ -99,6 +102,9 @@ impl Drop for Frame<'_> {
         // These decide how far back the outer statement must go, if it starts again.
         outer.attempt.wrote |= attempt.wrote;
         outer.attempt.acted |= attempt.acted;
+        outer.attempt.has_defined |= attempt.has_defined;
+        outer.attempt.is_spent |= attempt.is_spent;
+        session.sequences.put_back(std::mem::take(&mut outer.surplus));
         std::mem::swap(&mut session.role, &mut outer.role.0);
         session.role_oid = outer.role.1;
         if outer.chosen_role != session.settings.role {

@@ -57,8 +57,16 @@ pub struct Attempt {
     pub acted: bool,
     /// It keeps the writes of the functions that it calls apart from its own reads and writes.
     pub lets_routines_write: bool,
-    /// What its transaction had written when it began, while it may call functions.
-    pub earlier_writes: Option<lg_txn::AllWrites>,
+    /// If it runs users' code.
+    pub scope: Option<Box<crate::routine::Scope>>,
+    /// That of its transaction, which its code keeps even if it reads the latest rows itself.
+    pub level_for_code: Option<crate::settings::Isolation>,
+    /// It has changed the catalog, which only the transaction's new start undoes.
+    pub has_defined: bool,
+    /// It, or a statement inside it, has had all its tries.
+    pub is_spent: bool,
+    /// Code may draw from sequences between its rows, so it takes no values ahead.
+    pub draws_singly: bool,
     /// It can start again at any point, so a snapshot that it shares may be a guess.
     pub may_guess: bool,
     /// It is a client's first attempt at one query with no effects, whose snapshot nothing else uses.

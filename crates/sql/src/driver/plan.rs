@@ -56,11 +56,14 @@ impl Executor<'_> {
             self.session.venue.heavy().await;
         }
         let output = match planning.purpose {
+            _ if planning.program.closed().is_none() || planning.program.fires_triggers => {
+                watch.over(Box::pin(self.run_with_code(planning, arguments))).await?
+            }
             Purpose::Explain(how) => {
                 watch.over(Box::pin(self.explain(&planning.program, how, arguments))).await?
             }
-            _ if planning.program.calls_routines => {
-                watch.over(Box::pin(self.run_with_routines(planning, arguments))).await?
+            _ if self.session.transaction.nesting.depth > 0 => {
+                watch.over(Box::pin(self.run_for_caller(planning, arguments))).await?
             }
             _ if self.may_run_at_owner(planning, arguments)? => {
                 self.run_at_owner(&planning.program, arguments, watch.tripped()).await?
@@ -75,13 +78,6 @@ impl Executor<'_> {
                 && !self.session.txn.holds_leases() =>
             {
                 Box::pin(self.run_using(&planning.program, using, arguments, watch)).await?
-            }
-            _ if planning.program.fires_triggers => {
-                // Their statements come after its own, so it takes none of the short cuts that count on its being alone.
-                let is_alone = std::mem::take(&mut self.attempt.alone);
-                let output = watch.over(Box::pin(self.run(&planning.program, arguments))).await;
-                self.attempt.alone = is_alone;
-                output?
             }
             _ => {
                 self.attempt.is_lone_query = self.is_lone_query(&planning.program);
@@ -126,7 +122,7 @@ impl Executor<'_> {
         program.point.is_none()
             && program.stages.is_empty()
             && matches!(&program.body, Body::Select(pipeline) if !pipeline.has_effects())
-            && !program.calls_stable_routines
+            && program.closed().is_some()
             && self.attempt.follows.is_none()
             && transaction.nesting.depth == 0
             && transaction.level.is_read_committed()
@@ -198,12 +194,10 @@ impl Executor<'_> {
 
     /// Makes the attempt one at this plan.
     fn adopt(&mut self, planning: &Planning) {
+        self.note_writes(planning.program.may_write());
         let (Planning { program, catalog, meanings, .. }, attempt) = (planning, &mut *self.attempt);
-        if program.writes_rows() {
-            self.session.txn.leases.note_write();
-        }
         (attempt.catalog, attempt.meanings) = (Some(catalog.clone()), meanings.clone());
-        if program.only_inserts_or_skips() {
+        if program.closed().is_some_and(|own| own.only_inserts_or_skips()) {
             attempt.skips_since.get_or_insert_with(|| self.session.node.host.clock.now());
         }
         attempt.has_one_row = matches!(program.point, Some(Point::Compute(_) | Point::Lease(..)));
@@ -212,10 +206,19 @@ impl Executor<'_> {
             attempt.later = Later::Nothing;
         } else if attempt.alone
             && attempt.follows.is_none()
-            && program.may_owe_leases
+            && program.closed().is_some_and(|own| own.may_owe_leases())
             && !self.session.settings.skips_fast_paths
         {
             attempt.later = Later::All;
+        }
+    }
+
+    /// Call before a statement can release a lease, which must not lift the fence from a write that is still to come.
+    pub(super) fn note_writes(&mut self, may_write: bool) {
+        if may_write {
+            self.session.txn.leases.note_write();
+        } else if self.session.transaction.deferred.may_fire() {
+            self.session.txn.leases.note_writes_at_commit();
         }
     }
 

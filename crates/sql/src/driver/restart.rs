@@ -111,11 +111,16 @@ impl Retries {
 
     fn undo_for(&self, cause: Restart, session: &Session, attempt: &Attempt) -> Option<Undo> {
         let Attempt { alone, wrote, acted, .. } = *attempt;
-        let (whole, own) = (self.is_whole.then_some(Undo::Transaction), (!wrote).then_some(Undo::Attempt));
+        let has_way_back =
+            !attempt.has_defined && attempt.scope.as_ref().is_some_and(|own| own.has_way_back(session));
+        let whole = self.is_whole.then_some(Undo::Transaction);
+        let (own, nesting) =
+            ((!wrote || has_way_back).then_some(Undo::Attempt), &session.transaction.nesting);
         match (self.unit, cause) {
-            _ if acted || session.transaction.nesting.reads_at_guess() && cause == Restart::OldSnapshot => {
-                None
-            }
+            _ if acted => None,
+            // Only a statement further out can take another snapshot. And the tries of nested ones must not multiply.
+            (_, Restart::OldSnapshot) if nesting.has_callers_snapshot() => None,
+            _ if attempt.is_spent && nesting.depth > 0 => None,
             (Unit::Batch, Restart::Deadlock) if self.leases_since.is_none() => whole,
             (Unit::Batch, _) => whole.or(Some(Undo::Attempt)),
             (Unit::Script, Restart::LostLease | Restart::RowChanged) => whole,
@@ -141,12 +146,16 @@ impl Retries {
         }
         let Some(cause) = Restart::of(&error, self.mark.level) else { return Err(error) };
         let Some(undo) = self.undo_for(cause, session, attempt) else { return Err(error) };
-        self.count += usize::from(undo == Undo::Transaction || !cause.is_from_path());
+        self.count += usize::from(undo == Undo::Transaction || attempt.wrote || !cause.is_from_path());
         if self.count == MAX_TRIES {
+            attempt.is_spent = true;
             return Err(error);
         }
         match undo {
-            Undo::Attempt => session.undo_attempt(&self.mark),
+            Undo::Attempt => {
+                attempt.scope.take().into_iter().for_each(|scope| scope.go_back(session));
+                session.undo_attempt(&self.mark)
+            }
             Undo::Transaction => session.restart_transaction(&self.mark).await,
         }
         let Attempt { alone, is_first, catalog, meanings, reached, wrote, skips_since, .. } =

@@ -61,7 +61,8 @@ impl Executor<'_> {
     pub fn begin(&mut self, command: Option<&Command>, last: bool) -> Result<()> {
         let transaction = &self.session.transaction;
         let (alone, is_first) = (last && transaction.is_idle(), !transaction.has_run);
-        *self.attempt = Attempt { alone, is_first, ..Attempt::default() };
+        let scope = self.attempt.scope.take_if(|scope| std::mem::take(&mut scope.is_ahead));
+        *self.attempt = Attempt { alone, is_first, scope, ..Attempt::default() };
         self.session.check_not_failed(command)?;
         self.session.start_transaction();
         Ok(())
@@ -118,6 +119,7 @@ impl Executor<'_> {
         self.attempt.ended_in = Some(self.session.context());
         self.attempt.acted
             || self.session.transaction.rows_written > 0
+            || self.attempt.has_defined
             || !self.session.transaction.pending.is_empty()
             || plan.is_some_and(|plan| plan.writes().is_some())
     }
@@ -130,6 +132,7 @@ impl Executor<'_> {
     fn has_checks(&mut self, plan: Option<&Planning>, output: &Output) -> bool {
         !self.attempt.duties.is_empty()
             || !self.attempt.firings.is_empty()
+            || self.attempt.scope.is_some()
             || self.owes_deferred_checks()
             || self.shows_uncommitted(output) && self.session.txn.must_vouch()
             || plan.is_some_and(|plan| plan.reads_views() || self.must_keep_serial(plan))
@@ -137,12 +140,16 @@ impl Executor<'_> {
 
     /// All that needs the whole of a statement's rows belongs here, and its condition in [`Executor::has_checks`].
     async fn check_outcome(&mut self, plan: Option<&Planning>, output: &Output) -> Result<()> {
-        if !self.attempt.duties.is_empty() {
-            Box::pin(self.keep_foreign_keys()).await?;
+        if self.attempt.scope.is_some() {
+            Box::pin(self.check_reads_before_grants()).await?;
         }
-        if !self.attempt.firings.is_empty() {
-            Box::pin(self.fire_queued()).await?;
-        }
+        // Its triggers may read what its cascades write.
+        let is_alone = self.attempt.alone;
+        self.attempt.alone &= self.attempt.scope.is_none();
+        let finished = self.finish_writes().await;
+        self.attempt.alone = is_alone;
+        finished?;
+        self.attempt.scope.take_if(|_| output.more.is_none());
         if self.owes_deferred_checks() {
             Box::pin(self.check_deferred(true)).await?;
         }
@@ -151,12 +158,25 @@ impl Executor<'_> {
             self.session.check_answer().await?;
         }
         let Some(plan) = plan else { return Ok(()) };
-        if plan.reads_views() && plan.program.bodies().any(may_meet_later_rows) {
+        if plan.reads_views()
+            && (plan.program.code.has_volatile || plan.program.bodies().any(may_meet_later_rows))
+        {
             self.session.confirm_views(plan.meanings.as_deref()).await?;
         }
         self.note_outcome(Some(plan));
         if self.must_keep_serial(plan) {
             self.session.keep_serial(plan.meanings.as_deref()).await?;
+        }
+        Ok(())
+    }
+
+    async fn finish_writes(&mut self) -> Result<()> {
+        if !self.attempt.duties.is_empty() {
+            Box::pin(self.keep_foreign_keys()).await?;
+        }
+        if !self.attempt.firings.is_empty() {
+            self.leave_tables();
+            Box::pin(self.fire_queued()).await?;
         }
         Ok(())
     }

@@ -7,6 +7,7 @@
 //! `divide` cuts the plan into those pieces, `lookup` picks their scans' ways, and `lay` gives each piece its final
 //! form, with the help of `recheck` and `write`. Programs are immutable and shared.
 
+mod code;
 mod divide;
 mod dry_run;
 mod lay;
@@ -22,13 +23,14 @@ mod write;
 
 use std::sync::Arc;
 
-use lg_catalog::Table;
+use lg_catalog::{Catalog, Table};
 use lg_query::plan::{Access, BoundIndex, JoinKind, OnConflict, Reach, RowLock, Triggers};
 use lg_query::shortcut::Shortcut;
 use lg_query::{Bound, Common, Effect, Part, Yields};
 use lg_types::{Result, TableId};
 use lg_value::{Constraint, Expr, Kind, Layout, SharedPlan, Unread};
 
+pub use code::{Closed, Code};
 pub use divide::changes_anything;
 use dry_run::DryPlans;
 pub use dry_run::DryRun;
@@ -62,15 +64,14 @@ pub struct Program {
     pub write_command: Option<&'static str>,
     /// It may take long even over a few small rows, so it must leave its session's thread.
     pub may_be_slow: bool,
-    /// It calls a user's function that was not inlined, before its end.
+    pub code: Code,
+    /// Some of that may run before its end, or must not see its writes.
     pub calls_routines: bool,
-    /// Some of those are not volatile.
-    pub calls_stable_routines: bool,
     /// It neither writes nor locks, and only its calls of those may do anything but give a value.
     pub only_reads: bool,
     pub fires_triggers: bool,
     /// It writes, and makes no call that a second try could not take back.
-    pub may_owe_leases: bool,
+    is_repeatable_write: bool,
     /// For each body up to the last that acquires, the tables read so far whose values the statement returns or saves.
     pub shown: Vec<Vec<Arc<Shown>>>,
     /// The tables that it reads and does not write.
@@ -244,7 +245,7 @@ impl Lock {
 
 impl Program {
     /// It reads through none of `unreadable_indexes`.
-    pub fn new(bound: Bound, unreadable_indexes: &[TableId]) -> Result<Program> {
+    pub fn new(bound: Bound, catalog: &Catalog, unreadable_indexes: &[TableId]) -> Result<Program> {
         let shown = shown::shown_tables(&bound);
         let returned_keys = shown::returned_keys(&bound);
         let Bound {
@@ -276,32 +277,29 @@ impl Program {
         if stages.is_empty() {
             body.offer_to_owner();
         }
-        let mut program = Program::of(stages, body, firsts.len());
+        let mut program = Program::of(stages, body, firsts.len(), catalog);
         program.using =
             bare.and_then(|bare| Using::of(&program.stages, bare, &layer, columns.is_some())).map(Box::new);
         program.shown = shown::read_before_grants(&shown, &Vec::from_iter(program.bodies()));
         let written = || program.bodies().filter_map(Body::writing);
         sources.retain(|source| written().all(|writing| writing.stored.table.id != source.id));
         let dry_run = dry.map(|dry| dry.lay(&layer)).transpose()?;
-        program.may_owe_leases &= writes.is_empty();
+        program.is_repeatable_write &= writes.is_empty();
         Ok(Program { sources, returned_keys, param_domains, dry_run, writes_ahead, turns, ..program })
     }
 
-    fn of(stages: Vec<Stage>, body: Body, added_params: usize) -> Program {
+    fn of(stages: Vec<Stage>, body: Body, added_params: usize, catalog: &Catalog) -> Program {
         let bodies = || stages.iter().map(|stage| &stage.body).chain([&body]);
         let locks = bodies().any(|body| body.source().lock().is_some());
         let write_command = bodies().find_map(Body::write_command).or(locks.then_some("SELECT FOR UPDATE"));
         let may_be_slow =
             Expr::are_slow(bodies().flat_map(|body| [body.exprs(), body.source().finding_exprs()].concat()));
-        let triggers = || bodies().filter_map(|body| body.writing()?.triggers.as_ref());
-        let fires_triggers = triggers().next().is_some();
-        let may_owe_leases = bodies().any(|body| body.writing().is_some())
+        let fires_triggers = bodies().filter_map(Body::writing).any(|own| own.triggers.is_some());
+        let is_repeatable_write = bodies().any(|body| body.writing().is_some())
             && !fires_triggers
             && !bodies().flat_map(Body::exprs).any(call::needs_transaction);
-        let calls_routines = bodies().flat_map(Body::exprs).any(lg_query::plan::expr::calls_routine)
-            || triggers().any(|own| own.interrupt());
-        let calls_stable_routines =
-            bodies().flat_map(Body::exprs).any(lg_query::plan::expr::calls_stable_routine);
+        let code = Code::from_iter(bodies().map(|body| Code::in_body(body, catalog)));
+        let calls_routines = code.has_stable || bodies().any(Body::is_interrupted);
         let only_reads = write_command.is_none() && bodies().flat_map(Body::exprs).all(call::only_reads);
         let point = stages.is_empty().then(|| Point::of(&body)).flatten();
         let releasing = stages.is_empty().then(|| Releasing::of(&body)).flatten().map(Box::new);
@@ -317,11 +315,11 @@ impl Program {
             added_params,
             write_command,
             may_be_slow,
+            code,
             calls_routines,
-            calls_stable_routines,
             only_reads,
             fires_triggers,
-            may_owe_leases,
+            is_repeatable_write,
             shown: Vec::new(),
             sources: Vec::new(),
             returned_keys: Vec::new(),
@@ -330,7 +328,7 @@ impl Program {
     }
 
     /// Inserts the rows of this query, as `insert` would those of a `COPY`.
-    pub fn feeding(self, insert: Insert) -> Result<Program> {
+    pub fn feeding(self, insert: Insert, catalog: &Catalog) -> Result<Program> {
         let Body::Select(source) = self.body else {
             return Err(lg_types::Error::internal("a write has no rows to give"));
         };
@@ -339,7 +337,7 @@ impl Program {
             dry_run: self.dry_run,
             shown: self.shown,
             sources: self.sources,
-            ..Program::of(self.stages, body, self.added_params)
+            ..Program::of(self.stages, body, self.added_params, catalog)
         })
     }
 
@@ -361,7 +359,7 @@ impl Program {
 
     /// Its write, if that is all of it, and an owner can run it once the key of its row is known.
     pub fn by_unique(&self) -> Option<(&Writing, &ByUnique)> {
-        let writing = self.body.writing().filter(|_| self.stages.is_empty() && !self.calls_routines)?;
+        let writing = self.body.writing().filter(|_| self.stages.is_empty() && self.closed().is_some())?;
         Some((writing, writing.by_unique.as_deref()?))
     }
 
@@ -382,6 +380,13 @@ impl Program {
             (None, Body::Insert(insert)) => insert.writing.at_owner.is_some(),
             (None, _) => false,
         }
+    }
+}
+
+impl Closed<'_> {
+    /// Whether its commit may take its leases, so that it starts again if one is not free.
+    pub fn may_owe_leases(&self) -> bool {
+        self.is_repeatable_write
     }
 }
 

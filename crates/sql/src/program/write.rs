@@ -37,7 +37,7 @@ impl Program {
     /// Whether it is an `INSERT .. VALUES` that reads nothing, and so can run together with others.
     pub fn inserts_values(&self) -> bool {
         let is_plain = |insert: &Insert| insert.source.is_unit() && insert.on_conflict.is_none();
-        self.may_owe_leases
+        self.closed().is_some_and(|own| own.may_owe_leases())
             && self.stages.is_empty()
             && matches!(&self.body, Body::Insert(insert) if is_plain(insert))
     }

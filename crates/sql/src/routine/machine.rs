@@ -281,15 +281,18 @@ impl Machine for Runner<'_> {
         self.frame.session.present_context()
     }
 
-    fn tell(&mut self, level: Level, message: Error) {
-        let session = &mut *self.frame.session;
-        match level {
-            Level::Warning => session.warn(message),
-            Level::Notice if !session.settings.hide_notices => {
-                session.notices.push((Severity::Notice, message))
+    fn tell(&mut self, level: Level, message: Error) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            let session = &mut *self.frame.session;
+            // It is an answer like any other, and is sent even if the statement then fails.
+            match level {
+                Level::Warning => session.check_answer().await.map(|()| session.warn(message)),
+                Level::Notice if !session.settings.hide_notices => {
+                    session.check_answer().await.map(|()| session.notices.push((Severity::Notice, message)))
+                }
+                _ => Ok(()),
             }
-            _ => {}
-        }
+        })
     }
 
     fn step(&mut self) -> BoxFuture<'_, Result<()>> {

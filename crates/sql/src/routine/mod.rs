@@ -2,7 +2,9 @@
 
 mod machine;
 mod outer;
+mod reads;
 mod row_types;
+mod scope;
 mod snapshot;
 mod trigger;
 
@@ -18,6 +20,8 @@ use quick_cache::sync::Cache;
 
 use self::machine::Runner;
 pub use self::machine::column_type;
+pub use self::reads::{Read, Reads};
+pub use self::scope::Scope;
 pub use self::snapshot::SharedSnapshot;
 use self::trigger::Occasion;
 pub use self::trigger::{Firing, Firings};
@@ -48,6 +52,10 @@ pub struct Nesting {
     pub shown_writes: Option<lg_txn::AllWrites>,
     /// What it reads at, in a function that is not volatile.
     snapshot: Option<SharedSnapshot>,
+    /// Where it notes what it reads.
+    reads: Option<Reads>,
+    /// One of them is a trigger, or is called by a statement that writes.
+    is_for_write: bool,
 }
 
 /// A node's compiled bodies. Each goes by the address of its definition, which it keeps alive.
@@ -112,10 +120,23 @@ impl Executor<'_> {
         returns: &Shape,
         occasion: Option<Occasion<'_>>,
     ) -> Result<Value> {
+        let before = self.before_call();
+        let result = self.run_routine(routine, arguments, returns, occasion).await;
+        self.check_after_call(&before, result)
+    }
+
+    async fn run_routine(
+        &mut self,
+        routine: &Arc<Routine>,
+        arguments: Vec<(Shape, Option<Value>)>,
+        returns: &Shape,
+        occasion: Option<Occasion<'_>>,
+    ) -> Result<Value> {
         let (code, may_write) =
             (self.code_of(routine).await?, self.attempt.lets_routines_write || occasion.is_some());
-        let earlier_writes = self.attempt.earlier_writes.as_ref().filter(|_| self.attempt.wrote).cloned();
-        let snapshot = self.attempt.shared_snapshot.clone();
+        let is_volatile = routine.traits.volatility == Volatility::Volatile;
+        let earlier_writes = (!is_volatile).then(|| self.writes_to_show()).flatten();
+        let snapshot = (!is_volatile).then(|| self.scope().snapshot.clone());
         let mut frame = self.enter().await?;
         let queued_by = occasion.as_ref().map(|own| own.role).filter(|own| **own != *frame.session.role);
         let other = routine.traits.is_definer.then_some(&*routine.access.owner).or(queued_by);
@@ -126,14 +147,9 @@ impl Executor<'_> {
         }
         let nesting = &mut frame.session.transaction.nesting;
         nesting.trigger_depth += usize::from(occasion.is_some());
-        nesting.shown_writes = match routine.traits.volatility {
-            Volatility::Volatile => None,
-            _ => nesting.shown_writes.take().or(earlier_writes),
-        };
-        nesting.snapshot = match routine.traits.volatility {
-            Volatility::Volatile => None,
-            _ => Some(snapshot.unwrap_or_default()),
-        };
+        nesting.is_for_write |= occasion.is_some();
+        nesting.shown_writes = nesting.shown_writes.take().filter(|_| !is_volatile).or(earlier_writes);
+        nesting.snapshot = snapshot;
         nesting.only_reads = match routine.traits.volatility {
             Volatility::Volatile if may_write => None,
             Volatility::Volatile => Some("in a function that is called from this place"),
@@ -185,8 +201,14 @@ impl Executor<'_> {
         self.session.txn.take_owed(patience).await?;
         // A row that was fetched ahead would not show the routine's own writes.
         self.session.granted = Default::default();
+        self.session.txn.note_further_reads();
+        let (level, scope) = (self.attempt.level_for_code, self.scope());
+        let (reads, is_for_write) = (scope.reads.clone(), scope.writes() || level.is_some());
         let frame = self.nest();
-        frame.session.transaction.nesting.depth += 1;
+        level.into_iter().for_each(|level| frame.session.read_at(level));
+        let nesting = &mut frame.session.transaction.nesting;
+        (nesting.depth, nesting.reads) = (nesting.depth + 1, Some(reads));
+        nesting.is_for_write |= is_for_write;
         Ok(frame)
     }
 }

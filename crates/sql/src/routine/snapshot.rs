@@ -60,6 +60,10 @@ impl SharedSnapshot {
 }
 
 impl Nesting {
+    pub fn has_callers_snapshot(&self) -> bool {
+        self.snapshot.is_some()
+    }
+
     /// Whether a statement further out has guessed the snapshot, and so must be the one to start again.
     pub fn reads_at_guess(&self) -> bool {
         self.snapshot.as_ref().is_some_and(|shared| shared.0.statements_left.is_some())
@@ -67,17 +71,18 @@ impl Nesting {
 }
 
 impl Executor<'_> {
-    /// That of its caller, if `program` runs in a non-volatile function, or a new one if it calls such a function.
+    pub(super) fn new_shared_snapshot(&self) -> SharedSnapshot {
+        let statements_left =
+            self.attempt.may_guess.then(|| self.session.node.control.map().nodes.len().into());
+        SharedSnapshot(Arc::new(Shared { statements_left, ..Shared::default() }))
+    }
+
+    /// That of its caller, if `program` runs in a non-volatile function, or its scope's if such a function may use that.
     pub fn snapshot_to_share(&self, program: &Program) -> Option<SharedSnapshot> {
         let transaction = &self.session.transaction;
-        let shared = transaction.nesting.snapshot.clone();
-        let new = || {
-            let statements_left =
-                self.attempt.may_guess.then(|| self.session.node.control.map().nodes.len().into());
-            SharedSnapshot(Arc::new(Shared { statements_left, ..Shared::default() }))
-        };
-        shared
-            .or_else(|| program.calls_stable_routines.then(new))
-            .filter(|_| transaction.isolation() == Isolation::ReadCommitted)
+        let own = self.attempt.scope.as_ref().map(|scope| &scope.snapshot);
+        let own = own.filter(|own| program.code.has_stable || own.0.taken.get().is_some());
+        let shared = transaction.nesting.snapshot.as_ref().or(own);
+        shared.filter(|_| transaction.isolation() == Isolation::ReadCommitted).cloned()
     }
 }

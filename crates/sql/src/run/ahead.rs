@@ -15,7 +15,7 @@ impl Program {
     /// The table, if this is a write that begins by leasing a row whose key is in its parameters.
     pub fn writes_one_key(&self) -> Option<&Stored> {
         match &self.body {
-            _ if !self.may_owe_leases || !self.stages.is_empty() => None,
+            _ if !self.closed()?.may_owe_leases() || !self.stages.is_empty() => None,
             Body::Select(_) => None,
             Body::Modify(modify) => modify
                 .source
@@ -69,7 +69,7 @@ impl Executor<'_> {
             }
             keys.push(key);
         }
-        if program.only_inserts_or_skips() {
+        if program.closed().is_some_and(|own| own.only_inserts_or_skips()) {
             let all = keys.iter().flatten().cloned().collect();
             let locked = Box::pin(self.session.txn.rows_only_locked(stored.storage(), all)).await?;
             keys.iter_mut().for_each(|key| _ = key.take_if(|key| locked.contains(key)));
@@ -92,7 +92,7 @@ impl Executor<'_> {
         began: Timestamp,
     ) -> Result<()> {
         if let Some(stored) = program.writes_one_key()
-            && program.only_inserts_or_skips()
+            && program.closed().is_some_and(|own| own.only_inserts_or_skips())
             && self.may_give_up_in(stored)
         {
             let keys = runs.filter_map(|run| program.key_to_write(run).transpose()).collect::<Result<_>>()?;

@@ -9,13 +9,14 @@ use lg_types::{HashMap, Key, KeyRange, RequestId, Result, Span, TableId, Timesta
 use super::{Arguments, Execution, Output};
 use crate::driver::Executor;
 use crate::program::{Body, Program, ReturnedKeys};
+use crate::routine::Read;
 use crate::session::Session;
 
 /// What the rows that a portal has yet to give were read from. Which keys those have is not known.
 #[derive(Clone)]
 pub struct Basis {
     /// With the storage that each had.
-    tables: BTreeMap<Oid, TableId>,
+    tables: BTreeSet<(Oid, TableId)>,
     shown: Vec<Extent>,
     /// The writes of its own transaction that it shows too, though their commit is later.
     own_writes: BTreeMap<TableId, Unsaved>,
@@ -56,11 +57,17 @@ impl Executor<'_> {
         (arguments.wanted.is_some() || arguments.is_left_open)
             && !self.attempt.alone
             && matches!(program.body, Body::Select(_))
-            && !program.sources.is_empty()
+            && (!program.sources.is_empty()
+                || program.calls_routines && self.session.transaction.nesting.depth == 0)
     }
 
     pub(super) fn note_snapshot(&mut self, at: Timestamp) {
         self.attempt.snapshot_at = Some(self.attempt.snapshot_at.map_or(at, |earlier| earlier.min(at)));
+    }
+
+    /// A snapshot that it shares with its caller may be from before it `began`.
+    pub fn date_of_reads(&self, began: Timestamp) -> Timestamp {
+        self.attempt.snapshot_at.map_or(began, |at| at.min(began))
     }
 
     /// For a program that has run. A snapshot shows all that was written before it began.
@@ -77,15 +84,27 @@ impl Executor<'_> {
             Ok((reads, _)) => reads,
             Err(_) => program.sources.iter().map(|&table| (table, KeyRange::default())).collect(),
         };
-        let shown =
+        let mut shown =
             Vec::from_iter(reads.into_iter().map(|(table, keys)| Extent { table: table.id, keys, until }));
         let catalog = self.session.catalog();
         let read = program
             .sources
             .iter()
             .filter_map(|source| catalog.table_in(source.id).filter(|own| own.id == source.id));
+        let mut tables = BTreeSet::from_iter(read.map(|table| (table.oid, table.id)));
         let (txn, mut compared) = (&self.session.txn, HashMap::default());
         let mut under = Under { returned_keys: program.returned_keys.clone(), ..Under::default() };
+        let mut own_writes =
+            BTreeMap::from_iter(program.sources.iter().map(|table| (table.id, txn.unsaved_writes(table.id))));
+        if let Some(scope) = &self.attempt.scope {
+            for (storage, Read { table, until }) in scope.reads.all() {
+                tables.insert((table, storage));
+                shown.push(Extent { table: storage, keys: KeyRange::default(), until });
+                under.returned_keys.retain(|(returned, _)| *returned != storage);
+                // It may have been read before the code wrote to it.
+                own_writes.extend(scope.earlier_writes.as_ref().map(|all| (storage, all.of(storage))));
+            }
+        }
         for Extent { table, keys, .. } in &shown {
             for lease in txn.leases.in_use_on(*table, &Span::Range(keys.clone())) {
                 compared.insert(lease.token, lease.user);
@@ -95,14 +114,10 @@ impl Executor<'_> {
             }
         }
         Ok(Box::new(Basis {
-            tables: read.map(|table| (table.oid, table.id)).collect(),
+            tables,
             compared,
             under,
-            own_writes: program
-                .sources
-                .iter()
-                .map(|table| (table.id, txn.unsaved_writes(table.id)))
-                .collect(),
+            own_writes,
             shown,
             to_compare: BTreeMap::new(),
             own_until: HashMap::default(),
@@ -127,13 +142,11 @@ impl Executor<'_> {
                     _ => new.push(token),
                 }
             }
-            match basis.tables.get(&table.oid) {
-                Some(&storage) if storage == table.id => {
-                    basis.to_compare.entry(storage).or_default().extend(new)
-                }
+            if basis.tables.iter().any(|&(oid, storage)| oid == table.oid && storage != table.id) {
                 // The table has been copied or emptied.
-                Some(_) => basis.outdated_for.extend(new),
-                None => {}
+                basis.outdated_for.extend(new);
+            } else if basis.tables.contains(&(table.oid, table.id)) {
+                basis.to_compare.entry(table.id).or_default().extend(new);
             }
         }
         if self.session.txn.leases.statement_writes() { self.compare_held_cursors().await } else { Ok(()) }

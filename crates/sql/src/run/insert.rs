@@ -13,7 +13,7 @@ use super::strength::Outlook;
 use super::{ALL, Arguments, BATCH_ROWS, Count, Edit, Execution, Loads, Output, Values, index};
 use crate::call;
 use crate::driver::{Executor, Later};
-use crate::program::{Body, Insert, Lookup, Program, Source, Stored, Writing};
+use crate::program::{Body, Closed, Insert, Lookup, Source, Stored, Writing};
 
 /// The key that `row` needs in the table or a unique index, if only one row may have it.
 fn claim(writing: &Writing, arbiter: Option<usize>, row: &[Value]) -> Result<Option<Key>> {
@@ -32,7 +32,7 @@ pub(super) fn stable_values(template: &[Expr], arguments: &Arguments) -> Result<
     Ok(row)
 }
 
-impl Program {
+impl Closed<'_> {
     /// Whether it is an insert with `DO NOTHING` that locks no other rows.
     pub fn only_inserts_or_skips(&self) -> bool {
         let Body::Insert(insert) = &self.body else { return false };

@@ -179,6 +179,9 @@ impl Executor<'_> {
         let locks_first = self.keeps_snapshot() && self.attempt.is_first && program.write_command.is_some();
         // After a wait behind a table lock, which only the general path notices.
         let may_search_again = locks_first && program.body.source().needs_snapshot();
+        if program.closed().is_none() {
+            self.open_scope(program);
+        }
         self.attempt.shared_snapshot = self.snapshot_to_share(program);
         let output = match &program.point {
             Some(point)
@@ -191,7 +194,7 @@ impl Executor<'_> {
             {
                 let began = self.start_reads(program);
                 let output = self.run_point(point, arguments).await?;
-                if locks_first {
+                if locks_first && program.closed().is_some() {
                     // It has leased all that it read, so a later snapshot shows the same.
                     self.session.txn.forget_snapshot_if_overtaken();
                 }
@@ -220,6 +223,7 @@ impl Executor<'_> {
         program.bodies().filter_map(|body| body.writing()).any(|writing| {
             let table = saved.table_in(writing.stored.table.id);
             self.attempt.follows.is_some()
+                || program.code.has_volatile
                 || table.is_some_and(|own| !saved.is_temporary_schema(own.name.schema))
         })
     }

@@ -214,7 +214,7 @@ impl Executor<'_> {
             || matches!(plan.action, lg_value::Action::Insert(lg_value::Conflict::Update(_)));
         let params = if needs_params { arguments.params.clone() } else { Vec::new() };
         let change = Change { plan: plan.clone(), params, context: arguments.context, proposed };
-        let needless_wait = (program.only_inserts_or_skips()).then(|| {
+        let needless_wait = program.closed().is_some_and(|own| own.only_inserts_or_skips()).then(|| {
             Box::pin(self.session.node.gateway.clone().await_only_locked(stored.storage(), key.clone()))
         });
         let interrupt = async {

@@ -8,7 +8,7 @@ use lg_value::{Expr, Kind};
 
 use super::{ALL, Values, winnow};
 use crate::driver::Executor;
-use crate::program::{Body, Lookup, Pipeline, Program, Source, Stage, StageResult, Step, Target};
+use crate::program::{Body, Closed, Lookup, Pipeline, Source, Stage, StageResult, Step, Target};
 
 /// Rows of a source that have been read ahead, and have passed only its pipeline's lead.
 #[derive(Default)]
@@ -21,7 +21,7 @@ pub(super) struct Ahead {
 /// A request names this many more candidates than are wanted.
 pub(super) const SPARE_CANDIDATES: usize = 63;
 
-impl Program {
+impl Closed<'_> {
     /// Whether its one stage claims rows with `SKIP LOCKED`, and its body reads only those, by their keys. They are held
     /// by then, so the two need no snapshot to agree.
     pub(super) fn writes_its_claim(&self) -> bool {

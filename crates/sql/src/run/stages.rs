@@ -45,7 +45,9 @@ impl Executor<'_> {
 
     /// What the statement reads from `now` on, and its sequence values, must be newer than a `LOCK TABLE` that it meets.
     pub fn rely_from(&mut self, now: Timestamp) {
-        self.session.txn.rely_since(Some(self.session.sequences.drawn_since.unwrap_or(now)));
+        let since = Some(self.session.sequences.drawn_since.unwrap_or(now));
+        self.attempt.scope.iter_mut().for_each(|scope| scope.relies_since = since);
+        self.session.txn.rely_since(since);
     }
 
     /// The general path, which can run any program.
@@ -66,6 +68,13 @@ impl Executor<'_> {
         }
         if !program.sources.is_empty() && program.writes_rows() {
             Box::pin(self.session.txn.await_sources(&program.sources, self.session.patience())).await?;
+        }
+        if let Some(shown) = &self.session.transaction.nesting.shown_writes
+            && program.sources.iter().any(|own| self.session.txn.has_loaded_since(own.id, shown))
+        {
+            return Err(Error::unsupported(
+                "a non-volatile function's read of a table that its caller has written in bulk",
+            ));
         }
         let mut execution = self.execution(arguments);
         let unstaged = self.may_leave_rows(program, arguments).then(|| execution.clone());
@@ -112,7 +121,7 @@ impl Executor<'_> {
         self.session.txn.rely_since(None);
         self.session.txn.frame.impatient_in.clear();
         if result.is_ok() && !self.attempt.alone {
-            self.session.note_reads(program, execution.began);
+            self.session.note_reads(program, self.date_of_reads(execution.began));
         }
         self.attempt.may_leave_rows = false;
         if let (Some(unstaged), Ok(output)) = (unstaged, &mut result)
@@ -183,6 +192,29 @@ impl Executor<'_> {
             && body.exprs().into_iter().any(call::uses_lease)
     }
 
+    /// Before the first of `bodies`, which are those still to run. However long its code takes, they read as of its start.
+    async fn prepare_for_code(
+        &mut self,
+        program: &Program,
+        bodies: &[&Body],
+        planned: &Execution,
+        execution: &mut Execution,
+    ) -> Result<()> {
+        let Some((next, later)) = bodies.split_first().filter(|_| program.calls_routines) else {
+            return Ok(());
+        };
+        self.attempt.draws_singly = next.is_interrupted_by_row();
+        // At SERIALIZABLE the code has leased what it read.
+        if execution.seen.is_none()
+            && self.session.transaction.isolation() != Isolation::Serializable
+            && next.runs_code_before_reading(later)
+        {
+            let sources = Vec::from_iter(bodies.iter().map(|body| body.source()));
+            execution.seen = Some(Box::pin(self.view_for(&sources, planned)).await?);
+        }
+        Ok(())
+    }
+
     async fn run_stages(&mut self, program: &Program, execution: &mut Execution) -> Result<Output> {
         let unreached = &match &program.dry_run {
             Some(dry_run) => Box::pin(self.unreached_stages(program, dry_run, execution)).await?,
@@ -207,7 +239,9 @@ impl Executor<'_> {
             program.writes_ahead == 0 && stages.iter().any(|own| own.body.writing().is_some());
         let unwritten = has_returning.then(|| self.session.txn.all_writes());
         for (place, Stage { body, result }) in stages.into_iter().enumerate() {
-            if execution.seen.is_none() && !program.writes_its_claim() && !self.precedes_view(body) {
+            self.prepare_for_code(program, &bodies[place..], &unstaged, execution).await?;
+            let writes_its_claim = program.closed().is_some_and(|own| own.writes_its_claim());
+            if execution.seen.is_none() && !writes_its_claim && !self.precedes_view(body) {
                 execution.seen = self.shared_view(&bodies[place..], &unstaged).await?;
             }
             self.view_before_grants(program, place, &unstaged, execution).await?;
@@ -242,6 +276,7 @@ impl Executor<'_> {
             rows.map_or(Ok(()), |rows| keep_rows(*result, rows, execution))?;
             written.take_if(|_| place < program.writes_ahead);
         }
+        self.prepare_for_code(program, &[&program.body], &unstaged, execution).await?;
         self.view_before_grants(program, program.stages.len(), &unstaged, execution).await?;
         self.attempt.duties.turn = program.turns.last().copied().unwrap_or(0);
         self.session.txn.rely_again(relies_since, self.attempt.acted);

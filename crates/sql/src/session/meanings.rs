@@ -131,8 +131,10 @@ impl Session {
 
     /// For a block's first statement, which may have answered by `planning` before there was a snapshot.
     pub async fn fix_snapshot_after(&mut self, planning: &Planning, has_acted: bool) -> Result<()> {
-        if !has_acted && self.only_writes_children(&planning.program) {
-            self.renew_overtaken_snapshot().await?;
+        if let Some(program) =
+            planning.program.closed().filter(|own| !has_acted && self.only_writes_children(own))
+        {
+            self.renew_overtaken_snapshot(program).await?;
         }
         self.fix_snapshot().await?;
         if planning.reliance == Reliance::OnLatest && !has_acted && !self.plans_from(&planning.catalog) {

@@ -28,6 +28,7 @@ use lg_wire::Severity;
 pub use kept::KeptCatalogs;
 pub use leased::needs_lease;
 pub use meanings::{Meanings, may_meet_later_rows};
+pub use overtaken::FirstReads;
 pub use portal::{Portal, Portals, Promise, State};
 pub use rights::BRIEF_CHECK;
 pub use transaction::{Block, Mark, Savepoint, Transaction, micros_since_1970};

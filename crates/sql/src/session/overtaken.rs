@@ -14,7 +14,7 @@ use lg_value::{Row, Value};
 use smallvec::SmallVec;
 
 use super::Session;
-use crate::program::{Body, Program, Source};
+use crate::program::{Body, Closed, Program, Source};
 use crate::store::{self, Section};
 
 /// Tables share so many marks, which therefore need never be removed.
@@ -87,7 +87,7 @@ impl Session {
     }
 
     /// Whether `program` writes children, and would do the same at any later snapshot, given its leases.
-    pub(super) fn only_writes_children(&self, program: &Program) -> bool {
+    pub(super) fn only_writes_children(&self, program: &Closed) -> bool {
         let (source, Some(writing)) = (program.body.source(), program.body.writing()) else { return false };
         // A change to a parent searches for its children.
         let is_no_parent = || !self.catalog().is_referenced(&writing.stored.table);
@@ -106,7 +106,7 @@ impl Session {
 
     /// Call at the end of a first statement that has leased all that it read. If it has waited behind a table lock, its
     /// snapshot would fail the block for any later read of that table.
-    pub async fn renew_overtaken_snapshot(&mut self) -> Result<()> {
+    pub async fn renew_overtaken_snapshot<T>(&mut self, _: Closed<'_, T>) -> Result<()> {
         // A load leases its keys only as it commits.
         let must_stay = self.transaction.exported.is_some()
             || self.transaction.first_reads.has_skipped_rows
@@ -116,6 +116,15 @@ impl Session {
             self.fix_snapshot().await?;
         }
         Ok(())
+    }
+
+    pub fn first_reads(&self) -> FirstReads {
+        self.transaction.first_reads.clone()
+    }
+
+    /// Nothing is left of the reads since.
+    pub fn restore_first_reads(&mut self, earlier: FirstReads) {
+        self.transaction.first_reads = earlier;
     }
 
     /// `DO NOTHING` has skipped a row, which no lease keeps as it was.

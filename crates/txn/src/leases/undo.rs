@@ -11,6 +11,8 @@ use crate::footprint::normalize;
 pub(super) struct Statement {
     /// It writes rows, so its releases take effect only if it is saved.
     writes: bool,
+    /// Its transaction's commit may write, so its releases wait for that.
+    has_writes_at_commit: bool,
     /// It writes, and has released every lease that the connection has.
     has_released_all: bool,
     /// It may have more to acquire than it has asked for so far.
@@ -55,6 +57,15 @@ impl Leases {
 
     pub fn statement_writes(&self) -> bool {
         self.statement.writes
+    }
+
+    pub fn note_writes_at_commit(&mut self) {
+        self.statement.has_writes_at_commit = true;
+    }
+
+    /// Whether a write may follow that its releases must leave fenced.
+    pub(crate) fn keeps_fences(&self) -> bool {
+        self.statement.writes || self.statement.has_writes_at_commit
     }
 
     pub fn note_acquires_by_row(&mut self) {
@@ -230,9 +241,17 @@ impl Leases {
 
     /// The lists keep room for the next statement on one lease.
     fn end_statement(&mut self) {
-        let Statement { writes, has_released_all, acquires_by_row, unfinished, asked, undo } =
-            &mut self.statement;
-        (*writes, *has_released_all, *acquires_by_row, *unfinished) = Default::default();
+        let Statement {
+            writes,
+            has_writes_at_commit,
+            has_released_all,
+            acquires_by_row,
+            unfinished,
+            asked,
+            undo,
+        } = &mut self.statement;
+        (*writes, *has_writes_at_commit, *has_released_all, *acquires_by_row, *unfinished) =
+            Default::default();
         if !undo.is_empty() {
             self.refused.all.iter_mut().for_each(|own| own.is_logged = false);
             undo.clear();

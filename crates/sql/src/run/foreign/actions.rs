@@ -147,6 +147,7 @@ impl Executor<'_> {
     ) -> Result<HashSet<Key>> {
         // The write then notices if a trigger has changed one of its rows.
         self.session.txn.hide_writes(triggers.interrupt());
+        let outer = self.open_scope_of_action(lg_txn::Table::new(triggers.table.id, triggers.table.version));
         let work = async {
             let owner = &triggers.table.access.owner;
             self.acting_for(owner)?.before_write(&triggers, Some(owner)).await?;
@@ -154,6 +155,7 @@ impl Executor<'_> {
             self.acting_for(owner)?.after_write(&triggers).await.map(|()| settled)
         };
         let settled = work.await;
+        *self.scope() = outer;
         self.session.txn.hide_writes(false);
         settled
     }

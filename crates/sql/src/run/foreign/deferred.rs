@@ -18,6 +18,8 @@ pub struct Deferred(Option<Arc<State>>);
 #[derive(Clone, Default)]
 struct State {
     waiting: imbl::Vector<Waiting>,
+    /// A trigger has been among them.
+    has_had_firings: bool,
     /// What `SET CONSTRAINTS` has said of all, and since then of some.
     all: Option<bool>,
     named: BTreeMap<Oid, bool>,
@@ -41,6 +43,10 @@ impl Waiting {
 impl Deferred {
     pub fn is_empty(&self) -> bool {
         self.0.as_ref().is_none_or(|state| state.waiting.is_empty())
+    }
+
+    pub fn may_fire(&self) -> bool {
+        self.0.as_ref().is_some_and(|state| state.has_had_firings && !state.waiting.is_empty())
     }
 
     /// A change of definition could lose the rows that a check is for.
@@ -73,6 +79,7 @@ impl Deferred {
     }
 
     pub fn push_firing(&mut self, firing: Firing) {
+        self.state().has_had_firings = true;
         self.state().waiting.push_back(Waiting::Firing(Arc::new(firing)));
     }
 

@@ -103,7 +103,7 @@ impl Executor<'_> {
         }
         let program = {
             let namespace = Namespace { catalog: &catalog, system: &Viewer::of(self.session) };
-            Program::new(namespace.statement(&data, &params.types, Effort::Full)?, &[])?
+            Program::new(namespace.statement(&data, &params.types, Effort::Full)?, &catalog, &[])?
         };
         let arguments = Arguments::new(params.values, self.session.context());
         let mut frame = self.nest().at_latest();
