@@ -218,15 +218,29 @@ def test_a_client_need_not_confirm_its_last_transaction(url, db):
     assert sent(url, db) == []
 
 
+def outlasts_its_changes(db):
+    """Whether the slot is safe, though its position is over five seconds old."""
+    age = "pg_wal_lsn_diff(pg_current_wal_lsn(), confirmed_flush_lsn) / 4.1e9"
+    return one(db, f"SELECT {age} > 6 AND wal_status = 'reserved' FROM pg_replication_slots")
+
+
 def test_a_quiet_time_does_not_cost_a_connected_client_its_slot(url, db):
     publish(db, "CREATE TABLE t (id int PRIMARY KEY) WITH (keep_changes = '5 seconds')")
-    is_old = "SELECT pg_wal_lsn_diff(pg_current_wal_lsn(), confirmed_flush_lsn) > 6 * 4.1e9 AND wal_status = 'reserved'"
     with Stream(url, "s", "p") as stream:
         db.execute("INSERT INTO t VALUES (1)")
         assert stream.read(db) == [["I t 1"]]
-        until(lambda: stream.read(db) == [] and one(db, f"{is_old} FROM pg_replication_slots"), "the slot is at risk")
+        until(lambda: stream.read(db) == [] and outlasts_its_changes(db), "the slot is at risk")
         db.execute("ALTER TABLE t SET (keep_changes = '1 hour')")
     assert sent(url, db) == [["I t 1"]]
+
+
+def test_a_client_that_adds_a_publication_gets_it_from_its_own_position(url, db):
+    tables = "CREATE TABLE t () WITH (keep_changes = '5 seconds'); CREATE TABLE u (); CREATE PUBLICATION q FOR TABLE u"
+    publish(db, tables, "TABLE t")
+    with Stream(url, "s", "p") as stream:
+        db.execute("INSERT INTO u DEFAULT VALUES")
+        until(lambda: stream.read(db) == [] and outlasts_its_changes(db), "the slot is at risk")
+    assert sent(url, db, "q") == [["I u"]]
 
 
 def test_a_table_that_is_being_made_when_all_are_published_sends_its_rows(url, db):

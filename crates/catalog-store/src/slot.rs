@@ -1,6 +1,6 @@
 //! The rows of replication slots (docs/replication.md). A slot is only a position: it holds no changes back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lg_catalog::{ADMIN, Joined, Oid};
@@ -45,6 +45,8 @@ pub struct Shapes {
 pub struct Tail {
     /// As its slot's.
     pub created: Timestamp,
+    /// The publications that its client read, and whether in binary.
+    pub options: (BTreeSet<String>, bool),
     pub from: Timestamp,
     pub until: Timestamp,
     /// As of `until`.
@@ -81,18 +83,20 @@ impl Slot {
         rows.iter().filter_map(|(_, row)| decode(Some(row)).transpose()).collect()
     }
 
-    /// The slot as it will be once its client has confirmed its tail, and the transaction of that which it has not yet.
-    pub async fn past_tail(self, gateway: &Arc<Gateway>) -> Result<(Slot, Option<(Timestamp, Vec<u8>)>)> {
+    /// Only one that begins by its position, and ends after that.
+    pub async fn tail(&self, gateway: &Arc<Gateway>) -> Result<Option<Tail>> {
         let tail: Option<Tail> = read(gateway, &format!("{TAIL_PREFIX}{}", self.name)).await?;
-        match tail
-            .filter(|own| own.created == self.created && (own.from..own.until).contains(&self.confirmed))
-        {
-            Some(Tail { until, shapes, held, .. }) => {
-                let held = held.filter(|(end, _)| *end > self.confirmed);
-                Ok((Slot { confirmed: until, shapes, ..self }, held))
-            }
-            None => Ok((self, None)),
-        }
+        let tail =
+            tail.filter(|own| own.created == self.created && (own.from..own.until).contains(&self.confirmed));
+        Ok(tail.map(|own| Tail { held: own.held.filter(|(end, _)| *end > self.confirmed), ..own }))
+    }
+
+    /// The slot as it will be once its client has confirmed its tail, and the transaction of that.
+    pub async fn past_tail(self, gateway: &Arc<Gateway>) -> Result<(Slot, Option<(Timestamp, Vec<u8>)>)> {
+        Ok(match self.tail(gateway).await? {
+            Some(Tail { until, shapes, held, .. }) => (Slot { confirmed: until, shapes, ..self }, held),
+            None => (self, None),
+        })
     }
 
     /// Each [past its tail](Slot::past_tail).

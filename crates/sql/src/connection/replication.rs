@@ -15,7 +15,7 @@ use tokio::time::{Instant, interval, sleep, timeout};
 
 use super::{Connection, watch};
 use crate::activity::PEER_TIMEOUT;
-use crate::replication::{Piece, Progress, Request, Stream, keep_tail, present};
+use crate::replication::{Piece, Progress, Request, Stream, drop_unfit_tail, keep_tail, present};
 use crate::server::Node;
 use crate::session::micros_since_1970;
 use crate::store::Slot;
@@ -111,6 +111,7 @@ impl Connection {
         let (node, pid) = (self.session.node.clone(), self.activity.pid);
         let slot = watch!(self).over(Slot::named(&node.gateway, name)).await?;
         let request = watch!(self).over(Request::new(&self.session, &slot, from, options)).await?;
+        watch!(self).over(drop_unfit_tail(&node, &request, &slot)).await?;
         let (past_tail, held) = watch!(self).over(slot.clone().past_tail(&node.gateway)).await?;
         let held = held.filter(|(end, _)| *end > from.0).map_or_else(Vec::new, |(_, bytes)| bytes);
         let (stream, pieces) = Stream::open(request.clone(), &past_tail, from.0, held);

@@ -19,7 +19,7 @@ pub use self::leaving::await_slots;
 pub use self::sendable::check_can_be_sent;
 pub use self::slot::{Exported, Progress, SLOTS, slots};
 pub use self::stream::{Piece, Request, Stream};
-pub use self::tail::keep_tail;
+pub use self::tail::{drop_unfit_tail, keep_tail};
 use crate::server::Node;
 
 /// Subscribers choose their queries and commands by the version that a replication connection reports. Those for this

@@ -130,6 +130,10 @@ impl Request {
         let (role, context) = ((session.role.clone(), session.role_oid), session.present_context());
         Ok(Request { node, role, publications, context, is_binary })
     }
+
+    pub(super) fn options(&self) -> (BTreeSet<String>, bool) {
+        (self.publications.iter().cloned().collect(), self.is_binary)
+    }
 }
 
 impl Stream {

@@ -6,6 +6,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use lg_txn::Wait;
 use lg_types::{Result, Timestamp};
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -19,6 +20,19 @@ const QUIET: Duration = Duration::from_secs(2);
 const MAX_BYTES: usize = 4 << 20;
 /// The tail is written whole each time, so a long one is moved on less often.
 const BYTES_A_SECOND: usize = 4 << 10;
+
+/// A client that asks for something else must get that from its own position on, unless a table may have left since.
+pub async fn drop_unfit_tail(node: &Node, request: &Request, slot: &Slot) -> Result<()> {
+    let Some(tail) = slot.tail(&node.gateway).await?.filter(|own| own.options != request.options()) else {
+        return Ok(());
+    };
+    let mut txn = node.gateway.session(crate::ADMIN);
+    let catalog = node.store.lock_version(&mut txn, Wait::Forever).await?;
+    if tail.held.is_none() || catalog.version == slot.shapes.version {
+        Tail::save(&node.gateway, &slot.name, None).await?;
+    }
+    txn.commit().await
+}
 
 pub async fn keep_tail(node: &Node, request: &Request, progress: &Mutex<Progress>) -> Infallible {
     // By when the stream had last moved: how many more turns to pass.
@@ -73,5 +87,11 @@ async fn save_tail(node: &Node, request: &Request, name: &str, sent: Timestamp) 
     read.confirm(read.sent);
     let (Slot { confirmed: until, shapes, .. }, length) =
         (read.slot, held.as_ref().map_or(0, |own| own.1.len()));
-    Tail::save(&node.gateway, name, Some(Tail { created, from, until, shapes, held })).await.map(|()| length)
+    Tail::save(
+        &node.gateway,
+        name,
+        Some(Tail { created, options: request.options(), from, until, shapes, held }),
+    )
+    .await
+    .map(|()| length)
 }
