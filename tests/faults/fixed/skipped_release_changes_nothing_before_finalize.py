@@ -1,6 +1,6 @@
 """The data of 0.5.0 is started on this release, which skips one. Until `finalize`, a member of a superuser's role must have
-no more power than it had, and Vancouver its old rules. `finalize` must name that membership and an index that the new rules
-would break, and go ahead once both are gone."""
+no more power than it had, Vancouver its old rules, and later features must be refused. `finalize` must name that membership
+and an index that the new rules would break, and go ahead once both are gone."""
 
 import subprocess
 import sys
@@ -19,6 +19,15 @@ WAYS = [
     "SET ROLE deploy",
     "CREATE FUNCTION f() RETURNS int SECURITY DEFINER RETURN 1; ALTER FUNCTION f OWNER TO deploy",
 ]
+FEATURES = [
+    "CREATE PUBLICATION p",
+    "SELECT left('done' || pg_create_logical_replication_slot('s', 'pgoutput'), 4)",
+    "ALTER ROLE staff CONNECTION LIMIT 3",
+    "GRANT SELECT (id) ON sealed TO staff",
+    "LISTEN news",
+    "NOTIFY news",
+    "CREATE DATABASE unicode LOCALE 'C.UTF-8'",
+]
 HOUR = "SELECT extract(hour FROM timestamptz '2027-01-01 12:00Z' AT TIME ZONE 'America/Vancouver')::int"
 
 
@@ -32,7 +41,9 @@ def answer(url, sql, **login):
 
 
 def state(url):
-    return [answer(url, sql, user="reader", password="only-for-tests") for sql in WAYS] + [answer(url, HOUR)]
+    return [answer(url, sql, user="reader", password="only-for-tests") for sql in WAYS] + [
+        answer(url, sql) for sql in [*FEATURES, HOUR]
+    ]
 
 
 def start(folder, *flags):
@@ -54,6 +65,6 @@ with tempfile.TemporaryDirectory() as folder:
         got += [cli("finalize", "--dir", folder)[0], answer(url, "GRANT deploy TO staff"), state(url)]
     finally:
         cli("down", "--dir", folder)
-before = [1, ["reader is a member of deploy", "local_times"], ["0A000", "0A000", 4]]
-expected = [*before, 0, "done", ["done", "done", 5]]
+before = [1, ["reader is a member of deploy", "local_times"], ["0A000"] * 9 + [4]]
+expected = [*before, 0, "done", ["done"] * 9 + [5]]
 sys.exit(verdict(expected, got, got == expected))

@@ -1,5 +1,5 @@
-"""An archive of $LEASEGRID_V5 is followed through a rolling upgrade and `finalize`. Each stage's moment must come back,
-also through folds of the old rounds. The old program must then refuse the archive, and not take it for shorter."""
+"""An archive of $LEASEGRID_V6 is followed through a rolling upgrade and `finalize`. Each stage's moment must come back,
+also through folds of the old rounds. The old program must read the archive until `finalize`."""
 
 import asyncio
 import contextlib
@@ -13,7 +13,7 @@ import cluster as nodes
 from cluster import BIN, cli
 from lib import ask, cluster, verdict
 
-OLD, HOUR, ROWS = os.environ["LEASEGRID_V5"], 3600 * 10**6 << 12, "SELECT count(*), sum(n::bigint * id) FROM {}"
+OLD, HOUR, ROWS = os.environ["LEASEGRID_V6"], 3600 * 10**6 << 12, "SELECT count(*), sum(n::bigint * id) FROM {}"
 
 
 def sql(text):
@@ -51,10 +51,6 @@ def check_all(node):
         sql("DROP TABLE u")
 
 
-def old_says(verb, *flags):
-    return subprocess.run([OLD, "archive", verb, archive, *flags], capture_output=True, text=True).stderr
-
-
 def upgrade(some):
     for node in some:
         c.kill(node)
@@ -76,7 +72,6 @@ with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         change()
         check_all(1)
         check_all(3)
-        assert not os.path.exists(f"{archive}/hours")
         assert subprocess.run([OLD, "archive", "verify", archive]).returncode == 0
         upgrade([2, 3])
         assert (said := cli("finalize", "--dir", c.dir(1)))[0] == 0, said
@@ -90,11 +85,6 @@ with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     check_all(1)
     listed, verified = cli("archive", "list", archive), cli("archive", "verify", archive)
     assert "any moment from backup 1" in listed[1] and verified[0] == 0, (listed, verified)
-    old = [old_says("list")]
-    # Pruning takes the only round that lies where the old program looks.
     assert cli("archive", "backup", archive, "--url", c.url(1))[0] == 0
-    old.append(old_says("prune", "--keep=1"))
     assert cli("archive", "prune", archive, "--keep=1")[0] == 0
-    old += [old_says("list"), old_says("verify"), old_says("prune", "--keep=1")]
-    assert (verified := cli("archive", "verify", archive))[0] == 0, verified
-    sys.exit(verdict("the old program names the format", old, all("has format 6" in said for said in old)))
+    sys.exit(verdict("a sound archive", verified := cli("archive", "verify", archive), verified[0] == 0))

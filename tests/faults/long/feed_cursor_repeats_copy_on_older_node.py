@@ -1,5 +1,5 @@
 """During a rolling upgrade, a feed's reader is in the middle of the rows of a table that ALTER TABLE has copied. Its next
-call goes to a node that still runs 0.5.0 ($LEASEGRID_V5), which must not send the copied rows again.
+call goes to a node that still runs 0.6.0 ($LEASEGRID_V6), which must not send the copied rows again.
 
 With CONTROL=1 the next calls go to another upgraded node.
 """
@@ -12,7 +12,7 @@ import sys
 import cluster as nodes
 from lib import cluster, connect, verdict
 
-NEW, nodes.BIN = nodes.BIN, os.environ["LEASEGRID_V5"]
+NEW, nodes.BIN = nodes.BIN, os.environ["LEASEGRID_V6"]
 ROWS = 20000
 
 

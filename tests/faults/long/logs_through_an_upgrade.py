@@ -1,4 +1,4 @@
-"""Tablets of many tiny segments, some written seldom, go from 0.5.0 ($LEASEGRID_V5) to this release, back, forward and
+"""Tablets of many tiny segments, some written seldom, go from 0.6.0 ($LEASEGRID_V6) to this release, back, forward and
 past `finalize`, and then meet faults. No acknowledged write is lost, no snapshot changes, and a feed's copy is right.
 Each flush syncs hundreds of files, so this needs an idle machine, or a TMPDIR in memory."""
 
@@ -18,7 +18,7 @@ import feed
 from lib import ask, cluster, connect, verdict
 from pg import PgError
 
-NEW, OLD = nodes.BIN, os.environ["LEASEGRID_V5"]
+NEW, OLD = nodes.BIN, os.environ["LEASEGRID_V6"]
 ROWS, LOAD = 20_000, 3000
 TABLES = ["hot", "cold"]
 # The seconds between one writer's statements.

@@ -1,4 +1,4 @@
-"""A cluster of 0.4.0 ($LEASEGRID_V4) takes a portable backup, and is upgraded node by node, by way of $LEASEGRID_V5.
+"""A cluster of 0.4.0 ($LEASEGRID_V4) takes a portable backup, and is upgraded node by node, by way of each later release.
 It has never been down, so it must restore its own archive with no option. Once it has been down, it must refuse."""
 
 import asyncio
@@ -24,10 +24,10 @@ async def main(c):
     url, archive = f"--url={c.url(1)}", f"{c.root}/archive"
     assert await ask(c, 1, "CREATE TABLE t (id int PRIMARY KEY)") == []
     assert nodes.cli("backup", url, f"{c.root}/backup")[0] == 0
-    nodes.BIN = os.environ["LEASEGRID_V5"]
-    for node in c.members:
-        await restart(c, node)
-    assert (said := nodes.cli("finalize", "--dir", c.dir(1)))[0] == 0, said
+    for nodes.BIN in os.environ["LEASEGRID_V5"], os.environ["LEASEGRID_V6"]:
+        for node in c.members:
+            await restart(c, node)
+        assert (said := nodes.cli("finalize", "--dir", c.dir(1)))[0] == 0, said
     nodes.BIN = NEW
     for node in c.members:
         await restart(c, node)

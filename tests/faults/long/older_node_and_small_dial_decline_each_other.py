@@ -1,4 +1,4 @@
-"""A link with a round trip of 100 ms begins to drop large packets. The lower id at its ends runs 0.5.0 ($LEASEGRID_V5),
+"""A link with a round trip of 100 ms begins to drop large packets. The lower id at its ends runs 0.6.0 ($LEASEGRID_V6),
 and both dial again at the same moment. They must connect. In the control both run this version."""
 
 import asyncio
@@ -12,7 +12,7 @@ import cluster as nodes
 from firewall import install
 from lib import PORT, ask, cluster, verdict
 
-NEW, nodes.BIN = nodes.BIN, nodes.BIN if os.environ.get("CONTROL") else os.environ["LEASEGRID_V5"]
+NEW, nodes.BIN = nodes.BIN, nodes.BIN if os.environ.get("CONTROL") else os.environ["LEASEGRID_V6"]
 LOWER, HIGHER = 1, 6
 PEERS, DELAYED = PORT + 30, PORT + 100
 

@@ -1,5 +1,5 @@
-"""Only a cursor's own node still runs 0.5.0 ($LEASEGRID_V5). Three others are drained, and each is stopped if its drain
-ends. The cursor must give all its rows. In the control, all nodes run 0.5.0."""
+"""Only a cursor's own node still runs 0.6.0 ($LEASEGRID_V6). Three others are drained, and each is stopped if its drain
+ends. The cursor must give all its rows. In the control, all nodes run 0.6.0."""
 
 import asyncio
 import os
@@ -8,7 +8,7 @@ import sys
 import cluster as nodes
 from lib import cluster, connect, verdict
 
-NEW, nodes.BIN = nodes.BIN, os.environ["LEASEGRID_V5"]
+NEW, nodes.BIN = nodes.BIN, os.environ["LEASEGRID_V6"]
 
 
 async def main(c):

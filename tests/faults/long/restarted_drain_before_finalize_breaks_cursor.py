@@ -1,4 +1,4 @@
-"""Only a cursor's own node still runs 0.5.0 ($LEASEGRID_V5). Three others are draining, and wait for it. They restart
+"""Only a cursor's own node still runs 0.6.0 ($LEASEGRID_V6). Three others are draining, and wait for it. They restart
 one at a time, and each is then stopped if its drain ends. The cursor must give all its rows. In the control none
 restarts."""
 
@@ -9,7 +9,7 @@ import sys
 import cluster as nodes
 from lib import cluster, connect, verdict
 
-NEW, nodes.BIN = nodes.BIN, os.environ["LEASEGRID_V5"]
+NEW, nodes.BIN = nodes.BIN, os.environ["LEASEGRID_V6"]
 DRAINED = 7, 8, 9
 
 

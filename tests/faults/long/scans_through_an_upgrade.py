@@ -1,4 +1,4 @@
-"""Scans by a column's range agree at each step from 0.5.0 ($LEASEGRID_V5), also after a node has gone back, and over files with
+"""Scans by a column's range agree at each step from 0.6.0 ($LEASEGRID_V6), also after a node has gone back, and over files with
 and without bounds. Shrunk limits have the parts dealt once that is allowed."""
 
 import asyncio
@@ -10,7 +10,7 @@ os.environ["LEASEGRID_TEST_SHRINK"] = "1"
 import cluster as nodes  # noqa: E402
 from lib import ask, cluster, verdict  # noqa: E402
 
-NEW, OLD = nodes.BIN, os.environ["LEASEGRID_V5"]
+NEW, OLD = nodes.BIN, os.environ["LEASEGRID_V6"]
 nodes.BIN = OLD
 BATCH = 20_000
 RANGES = (-1, 10**9), (19_990, 20_010), (60_100, 60_200), (-1, -1)
