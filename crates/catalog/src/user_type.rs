@@ -1,5 +1,6 @@
 //! The types that users define: enums, domains and composite types (journal/user-types.md).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lg_value::{Enum, Fields, Labels, Type};
@@ -18,6 +19,10 @@ pub struct UserType {
     pub access: Access,
     #[serde(default, skip_serializing_if = "is_default")]
     pub comments: Comments,
+    /// For an enum, each old and new name of `RENAME VALUE`. They tell a renamed label from one that has got the place
+    /// of another, after a rollback or a restore.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub renames: BTreeSet<(String, String)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,6 +43,25 @@ pub struct Domain {
 }
 
 impl UserType {
+    pub const RENAMES_SINCE: lg_types::release::Version = 7;
+
+    /// Whether each value that both enums have is the same label in both, whatever it is called.
+    pub fn has_labels_of(&self, other: &UserType) -> bool {
+        let (Values::Enum(own), Values::Enum(others)) = (&self.values, &other.values) else { return false };
+        let is_renamed = |from: &str, to: &str| {
+            let mut names = BTreeSet::from([from]);
+            let steps =
+                || self.renames.iter().chain(&other.renames).flat_map(|(old, new)| [(old, new), (new, old)]);
+            while let Some((_, next)) =
+                steps().find(|(from, to)| names.contains(&***from) && !names.contains(&***to))
+            {
+                names.insert(next);
+            }
+            names.contains(to)
+        };
+        own.beside(others).all(|(own, other)| own == other || is_renamed(own, other))
+    }
+
     /// What its values are computed as.
     pub fn ty(&self) -> Type {
         match &self.values {

@@ -50,6 +50,14 @@ impl Labels {
         self.0.iter().map(|(rank, _)| Value::Bytes(rank.clone()))
     }
 
+    /// The two names of each value that `other` has too.
+    pub fn beside<'a>(&'a self, other: &'a Labels) -> impl Iterator<Item = (&'a str, &'a str)> {
+        self.0.iter().filter_map(|(rank, name)| {
+            let at = other.0.binary_search_by(|own| own.0.cmp(rank)).ok()?;
+            Some((&**name, &*other.0[at].1))
+        })
+    }
+
     pub fn position(&self, name: &str) -> Option<usize> {
         self.names().position(|own| own == name)
     }

@@ -21,6 +21,7 @@ impl Editor<'_> {
             values,
             access: self.own_access(),
             comments: Default::default(),
+            renames: Default::default(),
         });
         Ok(())
     }
@@ -153,7 +154,14 @@ impl Editor<'_> {
                 own.name.local.clone_from(to);
                 self.check_type_name(&own.name)?;
             }
-            (TypeChange::Enum(change), Values::Enum(labels)) => self.change_enum(labels, change)?,
+            (TypeChange::Enum(change), Values::Enum(labels)) => {
+                self.change_enum(labels, change)?;
+                if let lg_syntax::ast::EnumChange::Rename { label, to } = change
+                    && lg_value::is_active(UserType::RENAMES_SINCE)
+                {
+                    own.renames.insert((label.clone(), to.clone()));
+                }
+            }
             (TypeChange::Domain(change), Values::Domain(domain)) => {
                 self.change_domain(&own.name, domain, change)?
             }

@@ -1,6 +1,8 @@
 //! A prepared statement's enum literals keep their values when those are renamed.
 
-use lg_catalog::{Catalog, Definition, Entry, Oid};
+use std::sync::Arc;
+
+use lg_catalog::{Catalog, Definition, Entry, UserType};
 use lg_syntax::ast;
 use lg_value::Type;
 
@@ -10,7 +12,7 @@ use crate::system::Vocabulary;
 
 /// Each with its place in the text, its type, its value, and how that was spelt.
 #[derive(Default)]
-pub struct EnumLiterals(Vec<(ast::Span, Oid, Definition, String)>);
+pub struct EnumLiterals(Vec<(ast::Span, Arc<UserType>, Definition, String)>);
 
 impl EnumLiterals {
     /// Whether `text` may have one whose label differs in `new`, or else in some later catalog.
@@ -36,11 +38,12 @@ impl EnumLiterals {
             if let ast::Expr::Literal(ast::Literal::String(written), span) = expr
                 && let Some(ty) = typed.get(&span.start)
                 && let Some(of) = ty.enumeration()
+                && let Some(definition) = catalog.type_numbered(of.oid)
                 && let Ok(parts) = super::defined::label(written, ty, of, false)
             {
                 let label = Definition { parts, ..Definition::default() };
                 let spelling = label.sql(catalog);
-                all.push((*span, of.oid, label, spelling));
+                all.push((*span, definition.clone(), label, spelling));
             }
         });
         Some(EnumLiterals(all))
@@ -48,8 +51,12 @@ impl EnumLiterals {
 
     /// The text that means in `new` what `text` did. `None` if that is `text` itself.
     pub fn respell(&self, text: &str, new: &Catalog) -> Option<String> {
+        let is_same_type = |old: &UserType| {
+            let new = new.type_numbered(old.oid);
+            new.is_some_and(|new| new.has_labels_of(old) || !lg_value::is_active(UserType::RENAMES_SINCE))
+        };
         let mut edits = Edits::default();
-        for (span, _, label, spelling) in self.0.iter().filter(|own| new.type_numbered(own.1).is_some()) {
+        for (span, _, label, spelling) in self.0.iter().filter(|own| is_same_type(&own.1)) {
             // The value itself is gone if the transaction that added it has rolled back.
             if ![spelling, "''"].contains(&&*label.sql(new)) {
                 edits.replace(*span, label.parts.clone());
