@@ -21,7 +21,21 @@ impl Mark {
     }
 
     fn is_in_step_with(self, other: Mark) -> bool {
-        (other.at.minus(TOLERANCE)..=other.at.plus(TOLERANCE)).contains(&self.carried_to(other.date))
+        // Two restarts may cancel out.
+        self.era.zip(other.era).is_none_or(|(own, other)| own == other)
+            && (other.at.minus(TOLERANCE)..=other.at.plus(TOLERANCE)).contains(&self.carried_to(other.date))
+    }
+
+    /// The earliest and latest time that `date` may have been, in the round from here `until` there.
+    fn bounds(self, until: Mark, date: i64) -> [Timestamp; 2] {
+        let carried = |mark: Mark| mark.carried_to(date).max(self.at).min(until.at);
+        let is_near = |mark: &Mark| Duration::from_micros(date.abs_diff(mark.date)) <= TOLERANCE;
+        match [self, until].into_iter().find(is_near) {
+            _ if self.is_in_step_with(until) => [self, until].map(carried),
+            Some(near) => [carried(near); 2],
+            // Nothing tells how many steps there were, or which way each went.
+            None => [self.at, until.at],
+        }
     }
 }
 
@@ -77,7 +91,7 @@ impl Rounds<'_> {
                 stretches.extend(self.first_after(middle).await?.map(|first| (first, last)));
                 stretches.extend(self.last_by(middle).await?.map(|last| (first, last)));
             } else if has_date {
-                times.extend([after, until].map(|mark| mark.carried_to(date).max(after.at).min(until.at)));
+                times.extend(after.bounds(until, date));
             } else if date < after.date {
                 next.get_or_insert(after);
             }

@@ -73,7 +73,10 @@ impl Graft {
                 .partition(|entry| matches!(entry.place().0, Space::Relations | Space::Routines)),
             Some(only) => only.entries(saved, role)?,
         };
-        shared.sort_by_key(|entry| (entry.database().is_none(), entry.schema().is_none()));
+        shared.sort_by_key(|entry| {
+            (entry.database().is_none(), entry.schema().is_none(), entry.routine().is_some())
+        });
+        let domain_checks = BTreeSet::from_iter(present.entries().flat_map(checks_of_domain));
         let (mut numbers, mut version) = (BTreeMap::new(), present.version.max(saved.version));
         let (mut new, mut matched) = (Vec::new(), Vec::new());
         for (entry, is_shared) in
@@ -82,7 +85,7 @@ impl Graft {
             let (space, within) = entry.place();
             let name = FullName::new(*numbers.get(&within).unwrap_or(&within), entry.name());
             if let Some(other) = find(present, space, &name)
-                .or_else(|| same_routine(present, &name, entry))
+                .or_else(|| same_routine(present, &name, entry, &numbers))
                 .filter(|other| is_shared && other.kind() == entry.kind())
             {
                 check_may_stand_in(entry, other, restore.is_in_place)?;
@@ -101,8 +104,11 @@ impl Graft {
                     entry.kind()
                 ));
             }
-            let moves = numbers_of(entry)
-                .any(|oid| present.entry_with(oid).is_some() || present.type_numbered(oid - 1).is_some());
+            let moves = numbers_of(entry).any(|oid| {
+                present.entry_with(oid).is_some()
+                    || present.type_numbered(oid - 1).is_some()
+                    || domain_checks.contains(&oid)
+            });
             for oid in numbers_of(entry).filter(|_| moves) {
                 version += 1;
                 numbers.insert(oid, FIRST_OID.wrapping_add(version as Oid));
@@ -248,7 +254,20 @@ fn name_of_part(
 
 /// A type's array has the number after its own.
 fn numbers_of(entry: &Entry) -> impl Iterator<Item = Oid> {
-    [entry.oid()].into_iter().chain(entry.user_type().map(|own| own.oid + 1)).chain(entry.parts())
+    [entry.oid()]
+        .into_iter()
+        .chain(entry.user_type().map(|own| own.oid + 1))
+        .chain(entry.parts())
+        .chain(checks_of_domain(entry))
+}
+
+fn checks_of_domain(entry: &Entry) -> impl Iterator<Item = Oid> {
+    entry
+        .user_type()
+        .and_then(|own| own.domain())
+        .into_iter()
+        .flat_map(|own| &own.checks)
+        .map(|check| check.oid)
 }
 
 /// In `name`, a schema has its database in the place of a schema.
@@ -273,7 +292,15 @@ fn find<'a>(catalog: &'a Catalog, space: Space, name: &FullName) -> Option<&'a E
 }
 
 /// The cluster's function that does all that `saved` does. An index may hold its results.
-fn same_routine<'a>(catalog: &'a Catalog, name: &FullName, saved: &Entry) -> Option<&'a Entry> {
+fn same_routine<'a>(
+    catalog: &'a Catalog,
+    name: &FullName,
+    saved: &Entry,
+    numbers: &BTreeMap<Oid, Oid>,
+) -> Option<&'a Entry> {
+    saved.routine()?;
+    let number = &mut |oid| numbers.get(&oid).copied().unwrap_or(oid);
+    let saved = Renumbering { number, refresh: &Type::clone }.entry(saved.clone());
     let saved = saved.routine()?;
     let is_same = |own: &&std::sync::Arc<lg_catalog::Routine>| {
         (&own.parameters, &own.returns, &own.body, &own.traits)

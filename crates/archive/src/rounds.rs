@@ -22,6 +22,9 @@ pub struct Mark {
     pub at: Timestamp,
     /// In microseconds since 1970.
     pub date: i64,
+    /// Names the cluster's last cold start. 0.6.0 did not note it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub era: Option<u64>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

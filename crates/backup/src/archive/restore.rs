@@ -60,7 +60,7 @@ impl Point {
                     bail!("{text} is no date")
                 };
                 let time = rounds.time_at(date).await?;
-                (time, lg_archive::Mark { at: time, date }.to_string())
+                (time, lg_archive::Mark { at: time, date, era: None }.to_string())
             }
             Point::Latest => {
                 // Nothing shows how much later than the changes it was.

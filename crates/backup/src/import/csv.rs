@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use lg_copy::BYTE_ORDER_MARK;
-use lg_value::{quote_identifier, quote_literal};
+use lg_value::{Value, quote_identifier, quote_literal};
 
 use super::dates::DateOrder;
 use super::extension;
@@ -33,8 +33,12 @@ impl Dialect {
         let (delimiter, null) =
             (quote_literal(&char::from(self.delimiter(path)).to_string()), quote_literal(&self.null));
         let options = format!("FORMAT csv, HEADER {}, DELIMITER {delimiter}, NULL {null}", self.has_header);
-        // Some programs quote every field, and only a string could be the text for NULL.
-        let others = columns.iter().filter(|own| !own.may_be_empty).map(|own| quote_identifier(&own.name));
+        // Some programs quote every field. That is NULL only where it can be no value.
+        let may_be_value = |own: &Column| match self.null.as_str() {
+            "" => own.may_be_empty,
+            null => Value::parse(null, &own.ty, &Default::default()).is_ok(),
+        };
+        let others = columns.iter().filter(|own| !may_be_value(own)).map(|own| quote_identifier(&own.name));
         match Vec::from_iter(others).join(", ") {
             others if others.is_empty() => options,
             others => format!("{options}, FORCE_NULL ({others})"),

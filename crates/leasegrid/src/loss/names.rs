@@ -6,9 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use lg_types::cluster::{ClusterMap, Loss, LossKind};
 use lg_types::{Key, KeyRange, TableId};
-use lg_value::key::{decode, display};
-use lg_value::{Row, Value};
-use serde_json::{Value as Json, json};
+use lg_value::key::{decode, display_as};
+use lg_value::{Row, Type, Value};
+use serde_json::{Map, Value as Json, json};
 
 use crate::http::Site;
 
@@ -41,21 +41,34 @@ impl Names {
     pub fn describe_write(&self, table: TableId, key: &Key, row: Option<&Row>) -> lg_types::Result<Json> {
         let columns = self.0.get(&table).map_or(&[][..], |own| &own.definition.columns);
         let field = |(position, value): (usize, Value)| match (columns.get(position), value) {
-            (Some(column), Value::Null) => (column.name.clone(), Json::Null),
+            (Some(column), _) if column.hidden => None,
+            (Some(column), Value::Null) => Some((column.name.clone(), Json::Null)),
             (Some(column), value) => {
-                (column.name.clone(), value.to_text(&column.ty, &Default::default()).into())
+                Some((column.name.clone(), value.to_text(&column.ty, &Default::default()).into()))
             }
             // The same transaction was to add this column.
-            (None, Value::Null) => (format!("#{}", position + 1), Json::Null),
-            (None, value) => (format!("#{}", position + 1), value.to_string().into()),
+            (None, Value::Null) => Some((format!("#{}", position + 1), Json::Null)),
+            (None, value) => Some((format!("#{}", position + 1), value.to_string().into())),
         };
         let values = row.map(Row::decode).transpose()?;
-        let row = values.map(|values| serde_json::Map::from_iter(values.into_iter().enumerate().map(field)));
-        Ok(json!({ "table": self.label(table), "key": display(key), "row": row }))
+        let row = values.map(|values| Map::from_iter(values.into_iter().enumerate().filter_map(field)));
+        let positions = self.0.get(&table).into_iter().flat_map(|own| own.definition.key.iter().copied());
+        let key_columns = Map::from_iter(positions.zip(decode(key).unwrap_or_default()).filter_map(field));
+        let key = display_as(key, &self.key_types(table));
+        Ok(json!({ "table": self.label(table), "key": key, "key_columns": key_columns, "row": row }))
+    }
+
+    fn key_types(&self, table: TableId) -> Vec<&Type> {
+        let own = self.0.get(&table).filter(|own| !own.is_index).into_iter().map(|own| &own.definition);
+        own.flat_map(|own| own.key.iter().map(|&at| &own.columns[at].ty)).collect()
+    }
+
+    fn keys(&self, table: TableId, range: &KeyRange) -> String {
+        keys(range, &self.key_types(table))
     }
 
     pub fn describe_unreadable(&self, table: TableId, range: &KeyRange) -> Json {
-        json!({ "table": self.label(table), "unreadable": keys(range) })
+        json!({ "table": self.label(table), "unreadable": self.keys(table, range) })
     }
 
     fn label(&self, table: TableId) -> String {
@@ -97,7 +110,11 @@ impl Names {
         for (table, ranges) in by_table {
             let (kind, name) = self.title(table);
             if kind != "index" {
-                lines.extend(KeyRange::union(ranges).iter().map(|range| format!("{name}: {}", keys(range))));
+                lines.extend(
+                    KeyRange::union(ranges)
+                        .iter()
+                        .map(|range| format!("{name}: {}", self.keys(table, range))),
+                );
             }
         }
         lines
@@ -117,7 +134,7 @@ impl Names {
             } else if kind == "index" {
                 lines.push(format!("{name}: {ENTRIES}"));
             } else {
-                lines.extend(ranges.iter().map(|range| format!("{name}: {}", keys(range))));
+                lines.extend(ranges.iter().map(|range| format!("{name}: {}", self.keys(table, range))));
             }
         }
         lines
@@ -142,8 +159,8 @@ pub fn describe_missing(lg_sql::Storage { name, is_index, .. }: &lg_sql::Storage
     }
 }
 
-fn keys(range: &KeyRange) -> String {
-    let show = |key: &[u8]| display(key).escape_debug().to_string();
+fn keys(range: &KeyRange, types: &[&Type]) -> String {
+    let show = |key: &[u8]| display_as(key, types).escape_debug().to_string();
     // A range that ends with a key has that key's successor for a bound, which is no key itself.
     let end = |end: &Key| match end.strip_suffix(&[0]).filter(|_| decode(end).is_err()) {
         Some(last) => format!("up to and including {}", show(last)),

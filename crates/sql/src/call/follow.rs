@@ -97,7 +97,8 @@ async fn is_rebuilt_since(node: &Node, time: Timestamp) -> Result<bool> {
 
 async fn mark(node: &Node, at: Timestamp) -> Mark {
     let own = node.host.wall.now();
-    Mark { at, date: node.control.date().await.unwrap_or(own).as_micros() as i64 }
+    let date = node.control.date().await.unwrap_or(own).as_micros() as i64;
+    Mark { at, date, era: Some(node.control.map().eras.last().map_or(0, |era| era.after)) }
 }
 
 /// Has the round that passes `at` vouch for a backup of that time. Returns `false` if it is too late for that.
