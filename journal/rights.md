@@ -53,7 +53,7 @@ So `accept-loss` now strips all, and writes what it took as SQL. That costs an o
 It saves a round and a sync on six nodes in every change of the catalog, which we did not time.
 
 Until `finalize`, nodes of version 5 still count on notes. Merely acknowledging theirs would let their `accept-loss` trust a record with holes, also after a node has gone back.
-So `notes_for_v5.rs` sends notes, keeps none, and says so, in its answers and in the old file.
+So 0.6.0 sends notes, keeps none, and says so, in its answers and in the old file.
 
 ## Suspicions that did not hold
 

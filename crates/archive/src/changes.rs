@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::layout::{CHANGES, Name, in_hour, stem};
 use crate::sealed::seal_at;
-use crate::sections::{Changes, FILE_BYTES, Packer, Section, WholeFile, plain_bytes_of};
+use crate::sections::{Changes, FILE_BYTES, Packer, Section, plain_bytes_of};
 use crate::workers::Workers;
 use crate::{Cluster, Job, Round, Way};
 
@@ -61,50 +61,22 @@ impl CopyChanges {
                 by_owner.entry(owner).or_default().push((table, range, after));
             }
         }
-        let has_sections = gateway.host.active_version() >= Round::SECTIONS_SINCE;
-        let folder = if has_sections { in_hour(CHANGES, round) } else { CHANGES.into() };
+        let folder = in_hour(CHANGES, round);
         let new_stem = &|| stem(&folder, round, gateway.host.random());
         let tasks = Vec::from_iter(by_owner.iter().map(|(&owner, sources)| async move {
-            if !has_sections {
-                return self.copy_by_table(owner, sources, until, new_stem).await;
-            }
             let task =
                 || PutChanges { way: self.0.way.clone(), stem: new_stem(), sources: sources.clone(), until };
-            Ok(persist(|| self.0.run(owner, task())).await?.0)
+            persist(|| self.0.run(owner, task())).await.map(|(changes, _)| changes)
         }));
         let mut all = Changes::new();
         for (table, sections) in try_join_all(tasks).await?.into_iter().flatten() {
             all.entry(table).or_default().extend(sections);
         }
-        if !has_sections {
-            return Ok(all);
-        }
-        let mut lists = Packer::new(archive, new_stem(), FILE_BYTES);
+        let mut lists = Packer::new(archive, new_stem());
         for (table, sections) in all {
             lists.add_sections(table, sections).await?;
         }
         lists.finish().await
-    }
-
-    /// As version 5 does.
-    async fn copy_by_table(
-        &self,
-        owner: Option<NodeId>,
-        sources: &[Source],
-        until: Timestamp,
-        new_stem: &impl Fn() -> String,
-    ) -> Result<Changes> {
-        let mut all = Changes::new();
-        for own in Vec::from_iter(sources.chunk_by(|last, next| last.0 == next.0)) {
-            let (way, (table, _, after)) = (&self.0.way, own[0].clone());
-            let ranges = || own.iter().map(|(_, range, _)| range.clone()).collect();
-            let task =
-                || PutTable { way: way.clone(), stem: new_stem(), table, ranges: ranges(), after, until };
-            for file in persist(|| self.0.run(owner, task())).await?.0 {
-                all.entry(table).or_default().push(file.into());
-            }
-        }
-        Ok(all)
     }
 
     /// The end of a chain that another command, or an earlier try, may have taken past `last`.
@@ -146,17 +118,14 @@ impl Errand for PutChanges {
 
 impl PutChanges {
     pub async fn run(self, storage: Arc<Storage>, gateway: Arc<Gateway>) -> Result<(Changes, u64)> {
-        Ok((self.write(&storage, &gateway, FILE_BYTES).await?, 0))
-    }
-
-    async fn write(self, storage: &Arc<Storage>, gateway: &Arc<Gateway>, capacity: usize) -> Result<Changes> {
+        let (storage, gateway) = (&storage, &gateway);
         let (archive, until) = (self.way.open().await?, self.until);
         let start = |(table, range, after): Source| async move {
             let mut reader = gateway.changes(storage, table, range, Position::after(after));
             reader.peek(until).await.map(drop).map(|()| (table, reader))
         };
         let mut readers = stream::iter(self.sources).map(start).buffered(TABLETS_AT_ONCE).boxed();
-        let mut packer = Packer::new(&archive, self.stem, capacity);
+        let mut packer = Packer::new(&archive, self.stem);
         let (mut current, mut changes, mut bytes) = (TableId::CATALOG, Vec::new(), 0);
         while let Some((table, mut reader)) = readers.try_next().await? {
             while reader.peek(until).await?.is_some() {
@@ -173,40 +142,15 @@ impl PutChanges {
             }
         }
         packer.add_changes(current, changes).await?;
-        packer.finish().await
-    }
-}
-
-/// [`PutChanges`] of version 5: for one storage, with a file for each section.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct PutTable {
-    pub way: Way,
-    stem: String,
-    table: TableId,
-    ranges: Vec<KeyRange>,
-    after: Timestamp,
-    until: Timestamp,
-}
-
-impl Errand for PutTable {
-    const METHOD: u16 = 0x733;
-    type Output = (Vec<WholeFile>, u64);
-}
-
-impl PutTable {
-    pub async fn run(self, storage: Arc<Storage>, gateway: Arc<Gateway>) -> Result<(Vec<WholeFile>, u64)> {
-        let PutTable { way, stem, table, ranges, after, until } = self;
-        let sources = ranges.into_iter().map(|range| (table, range, after)).collect();
-        let written = PutChanges { way, stem, sources, until }.write(&storage, &gateway, 0).await?;
-        Ok((written.into_values().flatten().map(WholeFile::from).collect(), 0))
+        Ok((packer.finish().await?, 0))
     }
 }
 
 /// Makes one run of some sections that follow each other.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct SortChanges<S = Section> {
+pub(crate) struct SortChanges {
     pub way: Way,
-    pub sections: Vec<S>,
+    pub sections: Vec<Section>,
     pub until: Timestamp,
     pub target: Target,
 }
@@ -222,21 +166,5 @@ impl Task for SortChanges {
         }
         let bytes = self.sections.iter().map(|section| section.stored.bytes).sum();
         Ok((rows.write(storage, &self.target).await?, bytes))
-    }
-}
-
-impl Task for SortChanges<WholeFile> {
-    const METHOD: u16 = 0x734;
-    type Output = (Sorted, u64);
-
-    async fn run(self, storage: &Arc<Storage>) -> Result<(Sorted, u64)> {
-        self.with_form::<Section>().run(storage).await
-    }
-}
-
-impl<S> SortChanges<S> {
-    pub fn with_form<T: From<S>>(self) -> SortChanges<T> {
-        let SortChanges { way, sections, until, target } = self;
-        SortChanges { way, sections: sections.into_iter().map(T::from).collect(), until, target }
     }
 }

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use lg_rows::{Storage, Task, persist};
-use lg_types::{Result, SqlState, error};
+use lg_types::{Result, SqlState};
 use serde::{Deserialize, Serialize};
 
 use crate::workers::Workers;
-use crate::{Archive, Cluster, Job, Round, Section, Way};
+use crate::{Archive, Cluster, Job, Section, Way};
 
 const FILES_A_TASK: usize = 8;
 
@@ -34,9 +34,6 @@ impl Archive {
 
 /// [`Archive::flaws_in`], shared among all nodes.
 pub async fn check_on_nodes(cluster: Cluster, job: Job, files: &[Vec<Section>]) -> Result<Vec<String>> {
-    if cluster.gateway.host.active_version() < Round::SECTIONS_SINCE {
-        return Err(error!(FEATURE_NOT_SUPPORTED, "nodes check an archive only after `leasegrid finalize`"));
-    }
     let workers = &Workers::new(cluster, job).await?;
     let tasks = Vec::from_iter(files.chunks(FILES_A_TASK).map(|files| {
         persist(move || workers.run(None, CheckFiles { way: workers.way.clone(), files: files.into() }))

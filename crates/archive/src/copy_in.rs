@@ -15,9 +15,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::changes::SortChanges;
 use crate::contents::{DataFile, rows_in};
-use crate::sections::{Changes, Section, WholeFile};
+use crate::sections::{Changes, Section};
 use crate::workers::Workers;
-use crate::{Cluster, Contents, Job, OneTable, Period, Piece, Round, Rounds, Way};
+use crate::{Cluster, Contents, Job, OneTable, Period, Piece, Rounds, Way};
 
 /// Tablets adopt this many for each worker at a time. They then split as they grow, and repair what they have.
 const SEGMENTS_A_COMMIT: usize = 8;
@@ -70,20 +70,17 @@ struct Progress<'a> {
 pub struct CopyIn<'a> {
     workers: Workers,
     restore: &'a Restore,
-    has_sections: bool,
 }
 
 impl CopyIn<'_> {
     pub async fn new(cluster: Cluster, restore: &Restore) -> Result<CopyIn<'_>> {
-        let has_sections = cluster.gateway.host.active_version() >= Round::SECTIONS_SINCE;
-        Ok(CopyIn { workers: Workers::new(cluster, restore.job.clone()).await?, restore, has_sections })
+        Ok(CopyIn { workers: Workers::new(cluster, restore.job.clone()).await?, restore })
     }
 
     /// Fails if the backup, or any changes, are too new for the cluster.
     async fn changes_of(&self, storages: &[TableId]) -> Result<Changes> {
         let Restore { archive, contents, until, ignores_folds, .. } = self.restore;
-        let folds =
-            if self.has_sections && !ignores_folds { &[Period::Hour, Period::Minute][..] } else { &[] };
+        let folds = if *ignores_folds { &[][..] } else { &[Period::Hour, Period::Minute] };
         let rounds = Rounds::list(&self.workers.archive, archive).await?;
         let (changes, version) =
             rounds.changes([contents.at, *until], folds, |id| storages.contains(&id)).await?;
@@ -224,10 +221,7 @@ impl CopyIn<'_> {
     async fn sort(&self, load: &Load, sections: &[Section]) -> Result<(Sorted, u64)> {
         let (way, until) = (self.workers.way.clone(), self.restore.until);
         let task = SortChanges { way, sections: sections.to_vec(), until, target: load.target()? };
-        match self.has_sections {
-            true => self.workers.run(None, task).await,
-            false => self.workers.run(None, task.with_form::<WholeFile>()).await,
-        }
+        self.workers.run(None, task).await
     }
 
     async fn commit(&self, loading: &Loading, runs: Vec<Loaded>, progress: Progress<'_>) -> Result<()> {

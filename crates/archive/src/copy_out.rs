@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::contents::{DataFile, file_name, rows_in};
 use crate::workers::Workers;
-use crate::{Cluster, Contents, DATA, Job, Piece, Round, Stored, Way, folder};
+use crate::{Cluster, Contents, DATA, Job, Piece, Stored, Way, folder};
 
 const FILES_A_LIST: usize = 4096;
 const TABLES_AT_ONCE: usize = 16;
@@ -96,12 +96,9 @@ impl CopyOut {
         self.workers.cluster.gateway.host.random()
     }
 
-    /// One of 256, since a directory takes only some millions of names. Version 5 would not prune those.
+    /// One of 256, since a directory takes only some millions of names.
     fn folder_for(&self, number: u64) -> String {
-        match self.workers.cluster.gateway.host.active_version() >= Round::SECTIONS_SINCE {
-            true => format!("{}/{:02x}", self.folder, crc32fast::hash(&number.to_be_bytes()) as u8),
-            false => self.folder.clone(),
-        }
+        format!("{}/{:02x}", self.folder, crc32fast::hash(&number.to_be_bytes()) as u8)
     }
 
     async fn save(&self, kind: &str, value: &impl Serialize) -> Result<Stored> {

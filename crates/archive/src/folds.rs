@@ -14,7 +14,7 @@ use crate::archive::unless_damaged;
 use crate::layout::{Name, Period, stem};
 use crate::rounds::ROUNDS_AT_ONCE;
 use crate::sealed::seal_at;
-use crate::sections::{Change, Changes, FILE_BYTES, FILES_AT_ONCE, Packer, Section, plain_bytes_in};
+use crate::sections::{Change, Changes, FILES_AT_ONCE, Packer, Section, plain_bytes_in};
 use crate::{Round, Rounds};
 
 /// A fold merges this much of one storage at most, since it stores those changes once more.
@@ -83,8 +83,7 @@ impl Rounds<'_> {
             total += plain_bytes_in(sections);
             plain_bytes_in(sections) <= MERGED_OF_ONE && total <= MERGED_IN_ALL
         }));
-        let mut packer =
-            Packer::new(self.archive, stem(&folder, first.after.at, fastrand::u64(..)), FILE_BYTES);
+        let mut packer = Packer::new(self.archive, stem(&folder, first.after.at, fastrand::u64(..)));
         for (table, merged) in self.merge(small).await? {
             packer
                 .add_changes(table, merged.into_iter().map(|(key, (_, at, row))| (at, key, row)).collect())

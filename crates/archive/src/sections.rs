@@ -55,25 +55,6 @@ impl Section {
     }
 }
 
-/// A section as messages of version 5 have it, when each was a whole file.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct WholeFile {
-    stored: Stored,
-    plain_bytes: usize,
-}
-
-impl From<WholeFile> for Section {
-    fn from(WholeFile { stored, plain_bytes }: WholeFile) -> Section {
-        Section { plain_bytes, ..Section::whole(stored) }
-    }
-}
-
-impl From<Section> for WholeFile {
-    fn from(Section { stored, plain_bytes, .. }: Section) -> WholeFile {
-        WholeFile { stored, plain_bytes }
-    }
-}
-
 pub(crate) fn plain_bytes_of((_, key, row): &Change) -> usize {
     size_of::<Change>() + key.len() + row.as_ref().map_or(0, |row| row.0.len())
 }
@@ -86,8 +67,6 @@ pub(crate) fn plain_bytes_in(sections: &[Section]) -> usize {
 pub(crate) struct Packer<'a> {
     archive: &'a Archive,
     stem: String,
-    /// A file ends once it has so many bytes.
-    capacity: usize,
     files: usize,
     waiting: Vec<(TableId, Section, Vec<u8>)>,
     waiting_bytes: usize,
@@ -95,9 +74,9 @@ pub(crate) struct Packer<'a> {
 }
 
 impl<'a> Packer<'a> {
-    pub fn new(archive: &'a Archive, stem: String, capacity: usize) -> Packer<'a> {
+    pub fn new(archive: &'a Archive, stem: String) -> Packer<'a> {
         let (files, waiting, waiting_bytes, written) = Default::default();
-        Packer { archive, stem, capacity, files, waiting, waiting_bytes, written }
+        Packer { archive, stem, files, waiting, waiting_bytes, written }
     }
 
     pub async fn add_changes(&mut self, table: TableId, changes: Vec<Change>) -> Result<()> {
@@ -128,7 +107,7 @@ impl<'a> Packer<'a> {
         let stored = Stored::new(self.path(), &packed);
         self.waiting_bytes += packed.len();
         self.waiting.push((table, Section { plain_bytes, is_list, ..Section::whole(stored) }, packed));
-        if self.waiting_bytes >= self.capacity { self.write().await } else { Ok(()) }
+        if self.waiting_bytes >= FILE_BYTES { self.write().await } else { Ok(()) }
     }
 
     fn path(&self) -> String {

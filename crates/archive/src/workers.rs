@@ -17,7 +17,6 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
-use crate::sections::WholeFile;
 use crate::{Archive, Location, changes, check, copy_in, copy_out};
 
 /// How long a node keeps its connections to an archive, and the keys to it.
@@ -28,13 +27,7 @@ pub fn serve(storage: &Arc<Storage>, gateway: Arc<Gateway>) {
     serve_task(storage, |task: &copy_out::PutUnflushed| task.way.location.to_string());
     serve_task(storage, |task: &copy_in::GetSegment| task.way.location.to_string());
     serve_task(storage, |task: &changes::SortChanges| task.way.location.to_string());
-    serve_task(storage, |task: &changes::SortChanges<WholeFile>| task.way.location.to_string());
     serve_task(storage, |task: &check::CheckFiles| task.way.location.to_string());
-    let own = gateway.clone();
-    storage.serve_outside(
-        |task: &changes::PutTable| task.way.location.to_string(),
-        move |task, storage| task.run(storage, own.clone()),
-    );
     storage.serve_outside(
         |task: &changes::PutChanges| task.way.location.to_string(),
         move |task, storage| task.run(storage, gateway.clone()),

@@ -7,7 +7,6 @@ use std::time::Duration;
 use lg_catalog::ADMIN;
 use lg_txn::{Gateway, Locking};
 use lg_types::cluster::ArchiveNote;
-use lg_types::release::Version;
 use lg_types::{Error, Key, Mode, Result, Span, Timestamp};
 use lg_value::{Row, Value};
 use serde::de::DeserializeOwned;
@@ -93,8 +92,6 @@ pub struct MissedStop {
 }
 
 impl MissedStop {
-    pub const SINCE: Version = 6;
-
     pub async fn all(gateway: &Arc<Gateway>) -> Result<Vec<MissedStop>> {
         Ok(read(gateway, MISSED_STOPS).await?.unwrap_or_default())
     }

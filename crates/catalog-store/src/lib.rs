@@ -9,7 +9,6 @@ mod changes;
 mod format;
 mod inventory;
 mod listeners;
-mod notes_for_v5;
 mod older;
 mod restoring;
 mod rows;
@@ -24,7 +23,6 @@ pub use archiving::{Archiving, MissedStop, TOKEN_LEAD};
 pub use changes::{check_size, read_version, save};
 pub use inventory::{Inventory, Storage};
 pub use listeners::Listeners;
-pub use notes_for_v5::declare_to_v5;
 pub use older::Upgrade;
 pub use restoring::{Filled, Restoring};
 pub use rows::{

@@ -77,7 +77,6 @@ impl Spare {
         disk: Arc<dyn Disk>,
     ) -> Arc<Spare> {
         let (announced, announcements) = mpsc::unbounded_channel();
-        crate::notes_for_v5::serve(&net, disk.clone());
         let spare = Arc::new(Spare { gateway, control, net, disk, announced });
         let this = spare.clone();
         spare.net.serve(move |_, WhichSpare, responder| {
@@ -217,7 +216,7 @@ async fn ask_live_nodes<C: Call<Reply = Result<T>>, T: DeserializeOwned>(
     try_join_all(live.map(async |node| Ok((node, ask(net, node, request).await?)))).await
 }
 
-pub fn failed(cause: std::io::Error) -> Error {
+fn failed(cause: std::io::Error) -> Error {
     error!(IO_ERROR, "{cause}")
 }
 

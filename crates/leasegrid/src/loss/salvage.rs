@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use lg_tablet::{RolledBack, Tablets};
+use lg_tablet::RolledBack;
 use lg_types::cluster::Loss;
 use lg_types::{Error, Result, directory, error};
 use tokio::fs::OpenOptions;
@@ -28,9 +28,6 @@ pub async fn rights(site: &Site, script: String) -> Result<String> {
 
 /// Saves the writes of the commits that go with `losses`. Returns the operator's task.
 pub async fn rows(site: &Site, losses: &[Loss], names: &Names) -> Result<String> {
-    if site.node.host.active_version() < Tablets::READS_ROLLED_BACK_SINCE {
-        return Ok("the rows of those commits are not saved, since an upgrade is not finalized".into());
-    }
     let (mut file, (sender, mut pages)) = (File::create(site, "rows", "jsonl").await?, mpsc::channel(1));
     let read = site.node.tablets.read_rolled_back(losses, |table| names.has_users_rows(table), sender);
     let write = async {

@@ -8,7 +8,7 @@ use lg_archive::{Backup, Cluster, CopyChanges, Follow, Job, Mark, Round, check_o
 use lg_catalog::{Entry, TEMPORARY_OIDS};
 use lg_rows::{Position, RowChange, changes_are_gone};
 use lg_txn::Wait;
-use lg_types::cluster::{ArchiveNote, Command, Timeline};
+use lg_types::cluster::{ArchiveNote, Command};
 use lg_types::{Error, Key, KeyRange, Result, TableId, Timestamp, error};
 use lg_value::{Row, Value, key};
 use tokio::time::timeout;
@@ -71,11 +71,8 @@ impl Executor<'_> {
 }
 
 async fn note_in_map(node: &Node, note: Option<ArchiveNote>) -> Result<()> {
-    if node.host.active_version() >= Timeline::SINCE {
-        let noted = node.control.propose(Command::Archive(note)).await;
-        noted.map_err(|_| error!(SYSTEM_ERROR, "most voters cannot be reached from this node"))?;
-    }
-    Ok(())
+    let noted = node.control.propose(Command::Archive(note)).await;
+    noted.map(drop).map_err(|_| error!(SYSTEM_ERROR, "most voters cannot be reached from this node"))
 }
 
 fn stopped() -> Error {

@@ -17,7 +17,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(5);
 /// Call before archiving is turned off.
 pub(super) async fn remember(node: &Node) -> Result<()> {
     let note = node.host.timeline().archive.clone().filter(|note| note.location.starts_with('/'));
-    match note.filter(|_| node.host.active_version() >= MissedStop::SINCE) {
+    match note {
         Some(note) => {
             let at = node.host.clock.now();
             MissedStop { archive: note.id, directory: note.location, at }.save(&node.gateway).await

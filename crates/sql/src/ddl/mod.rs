@@ -390,8 +390,7 @@ pub async fn save_draft(session: &mut Session, draft: &mut Draft) -> Result<()> 
         store::check_size(&draft.base, &draft.current)?;
     }
     store::save(&mut session.txn, &draft.base, &draft.current).await?;
-    session.node.end_all_trust(&mut session.txn, &draft.base, &draft.current).await?;
-    store::declare_to_v5(&*session.node.control, &session.node.net, &draft.base, &draft.current).await
+    session.node.end_all_trust(&mut session.txn, &draft.base, &draft.current).await
 }
 
 fn alter_tag(kind: RelationKind) -> &'static str {

@@ -5,7 +5,6 @@ use std::time::Duration;
 use lg_mux::{Call, Lane};
 use lg_rows::{Limit, Loaded};
 use lg_types::cluster::Loss;
-use lg_types::release::Version;
 use lg_types::{Key, KeyRange, RequestId, Result, Span, TableId, error};
 use lg_value::Row;
 use serde::{Deserialize, Serialize};
@@ -70,8 +69,6 @@ impl Node {
 }
 
 impl Tablets {
-    pub const READS_ROLLED_BACK_SINCE: Version = 6;
-
     /// Sends the writes to wanted tables that [`Tablets::rolled_back_with`] names. Stops once nobody listens.
     pub async fn read_rolled_back(
         &self,

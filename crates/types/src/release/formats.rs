@@ -9,7 +9,6 @@ pub const ARCHIVE_ROUND: Format = Format(&[4, 6]);
 pub const BACKUP: Format = Format(&[1, 2, 3, 4, 5]);
 pub const CATALOG: Format = Format(&[1, 2, 3, 4]);
 pub const CATALOG_COPY: Format = Format(&[1]);
-pub const CHANGES_COPY: Format = Format(&[1]);
 pub const CLUSTER_TOML: Format = Format(&[1]);
 pub const CONTROL_JOURNAL: Format = Format(&[1, 2, 3, 4]);
 pub const JOURNAL_ORIGIN: Format = Format(&[1]);
