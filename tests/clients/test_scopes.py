@@ -147,7 +147,7 @@ SELECT current_setting('seen.a'), current_setting('seen.b'), current_setting('se
 
 sequences rise through calls and triggers
 CREATE SEQUENCE s; CREATE TABLE t (id int PRIMARY KEY, a int, b int); INSERT INTO t SELECT generate_series(1, 3)
-CREATE FUNCTION n() RETURNS int LANGUAGE plpgsql AS $$ BEGIN NULL; RETURN nextval('s'); END $$
+CREATE FUNCTION n() RETURNS int LANGUAGE plpgsql AS $$ DECLARE own int := nextval('s'); BEGIN RETURN own; END $$
 SELECT nextval('s'), n() FROM generate_series(1, 3)
 CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.b := n(); RETURN NEW; END $$
 CREATE TRIGGER f BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION f()
