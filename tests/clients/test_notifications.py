@@ -98,6 +98,14 @@ def has_stopped(pid):
         return False
 
 
+def test_a_late_sync_does_not_time_out_a_notifying_commit(cluster):
+    with connect(cluster.urls[0]) as db:
+        db.execute("SET statement_timeout = '2s'")
+        with db.pipeline():
+            db.execute("SELECT pg_notify('late', '')").fetchall()
+            time.sleep(2.5)
+
+
 def test_a_listener_whose_node_was_paused_is_disconnected_and_the_others_hear_all(own_cluster):
     urls, pid = own_cluster.urls, own_cluster.pid(2)
     with connect(urls[0]) as db, connect(urls[1]) as ear, connect(urls[2]) as paused:

@@ -5,11 +5,18 @@ use lg_types::{Key, KeyRange};
 use lg_value::Row;
 
 /// `None` deletes. A clone shares them, whatever their number, and does not show later ones.
-#[derive(Clone, Default, PartialEq)]
+#[derive(Clone, Default)]
 pub struct Unsaved {
     /// Most transactions have no other, and so need no tree. One of the two is always empty.
     lone: Option<(Key, Option<Row>)>,
     tree: OrdMap<Key, Option<Row>>,
+}
+
+/// A lone write stays in the tree once a second has been undone.
+impl PartialEq for Unsaved {
+    fn eq(&self, other: &Unsaved) -> bool {
+        self.len() == other.len() && self.iter().eq(other.iter())
+    }
 }
 
 impl Unsaved {

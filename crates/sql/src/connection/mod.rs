@@ -467,7 +467,12 @@ impl Connection {
                 self.writer.close_complete();
             }
             Message::Flush => self.flush().await?,
-            Message::Sync => self.end_implicit().await?,
+            Message::Sync if self.is_in_implicit() => {
+                // The client may have taken its time since the last statement.
+                self.limit_time();
+                self.end_implicit().await?
+            }
+            Message::Sync => {}
             Message::CopyData | Message::CopyDone | Message::CopyFail(_) | Message::Terminate => {}
         }
         Ok(())
