@@ -6,4 +6,4 @@
 - **Fix:** the view gets aliases for renamed columns, and any other edit that would change the columns that it uses fails: see [stored
   calls](../stored-calls.md).
 - **Cost:** none.
-- **Test:** `view_over_function_shows_other_column.py`.
+- **Test:** `view_over_function_shows_other_column.py` and `column_rename_is_refused_for_view_over_function.py`.

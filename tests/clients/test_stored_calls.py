@@ -40,6 +40,17 @@ CREATE FUNCTION wide(anyelement) RETURNS int RETURN 1
 CREATE TEMP TABLE t (n int, m int); CREATE TEMP SEQUENCE s START 7; CREATE DOMAIN own.d AS int CHECK (false)
 SET search_path = own ¦ SELECT public.f(3, ROW(4)::public.t)
 
+return_bodies_and_renames
+CREATE SCHEMA app; CREATE TYPE app.e AS ENUM ('x', 'y'); CREATE SEQUENCE app.s; CREATE TABLE app.t (n int, e app.e)
+INSERT INTO app.t VALUES (1, 'x'), (2, 'y'); CREATE FUNCTION app.g() RETURNS int RETURN 10
+SET search_path = public, app
+CREATE FUNCTION f(k int, m int) RETURNS text RETURN concat(g(), nextval('s') > 0, 'y'::e = 'y', (NULL::t) IS NULL, m,
+  (SELECT t.n FROM t WHERE e = 'x' AND n <= k), (SELECT count(*) FROM (SELECT * FROM t) own WHERE own.n > 0))
+SELECT f(5, 6) ¦ ALTER SCHEMA app RENAME TO old ¦ CREATE SCHEMA app; CREATE TABLE app.t (n int) ¦ SELECT f(5, 6)
+ALTER TABLE old.t RENAME TO u ¦ ALTER TABLE old.u RENAME n TO m ¦ ALTER TABLE old.u SET SCHEMA app ¦ SELECT f(5, 6)
+ALTER TYPE old.e RENAME VALUE 'x' TO 'z' ¦ ALTER TYPE old.e RENAME TO kind ¦ SELECT f(5, 6)
+ALTER FUNCTION old.g RENAME TO h ¦ ALTER SEQUENCE old.s RENAME TO q ¦ ALTER FUNCTION f RENAME TO j ¦ SELECT j(5, 6)
+
 rights_in_bodies
 CREATE SCHEMA hidden; CREATE SEQUENCE hidden.s; GRANT ALL ON hidden.s TO ann; CREATE TYPE hidden.e AS ENUM ('x')
 CREATE FUNCTION hidden.one() RETURNS int LANGUAGE sql AS 'SELECT 1'

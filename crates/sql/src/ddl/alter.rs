@@ -84,9 +84,6 @@ impl Editor<'_> {
                 }
             }
         }
-        if let [Change::RenameColumn { .. }] = changes {
-            self.keep_implied_names();
-        }
         Box::pin(self.alter_foreign_keys(before.table(name)?, &mut table, changes)).await
     }
 

@@ -6,14 +6,33 @@ use lg_types::{Error, Result};
 
 use super::Editor;
 use super::rebase::{concurrent_change, is_temporary};
+use crate::resolve::{Resolver, check_calls, with_old_names};
 
 impl Editor<'_> {
+    /// Queries and bodies that have a name as text go on meaning the same once that has changed.
+    pub(super) fn follow_renames(&mut self) {
+        let (before, after) = (&self.before, &self.catalog);
+        let is_rename = |Change { oid, old, new }: Change| {
+            let Some((old, new)) = old.zip(new) else { return false };
+            let mut columns = before.columns(oid).into_iter().zip(after.columns(oid));
+            old.full_name() != new.full_name()
+                || old.user_type().zip(new.user_type()).is_some_and(|(old, new)| old.values != new.values)
+                || columns.any(|(old, new)| old.0 == new.0 && old.1 != new.1)
+        };
+        if after.has_routines() && before.changes(after).any(is_rename) {
+            let mut respelt =
+                [with_old_names(before, after), Resolver::respelt_bodies(before, after)].concat();
+            respelt.retain(|own| !self.is_private || after.is_temporary(own));
+            respelt.into_iter().for_each(|own| self.catalog.put(own));
+        }
+    }
+
     pub(super) fn check_effects(&self, statement: &Define) -> Result<()> {
         self.check_lifetimes()?;
         // A backup's own definitions come back as they were.
         let is_restored =
             |own: &Entry| own.access().is_some_and(|own| own.owner.starts_with(Role::UNFINISHED));
-        crate::resolve::check_calls(&self.before, &self.catalog, |own| !is_restored(own))?;
+        check_calls(&self.before, &self.catalog, |own| !is_restored(own))?;
         if self.is_private {
             // A name that was missing a moment ago may now mean something that lasts.
             let is_own = |change| is_temporary(change, &self.before, &self.catalog);

@@ -226,6 +226,7 @@ impl Executor<'_> {
                 "all tables were published while this one was being filled"
             ));
         }
+        editor.follow_renames();
         editor.check_effects(statement)?;
         editor.publish_and_lease_views().await?;
         Ok(output)

@@ -92,7 +92,8 @@ impl Editor<'_> {
                 "SQL function with unquoted function body cannot have polymorphic arguments",
             ));
         }
-        match self.resolver()?.qualified_body(routine) {
+        let resolver = self.resolver()?;
+        match resolver.qualified_body(routine, resolver.catalog) {
             Ok(body) => routine.body = body,
             // It fails when it is called.
             Err(lack) if lack.state == SqlState::FEATURE_NOT_SUPPORTED && !routine.traits.is_definer => {}
@@ -198,13 +199,6 @@ impl Editor<'_> {
         })
     }
 
-    /// Call once a function or a column may have been renamed.
-    pub(super) fn keep_implied_names(&mut self) {
-        for view in crate::resolve::with_old_names(&self.before, &self.catalog) {
-            self.catalog.put(view);
-        }
-    }
-
     /// Whether rows or index entries hold its results.
     fn is_stored(&self, routine: Oid) -> bool {
         self.catalog.dependents(routine).filter_map(Entry::table).any(|table| {
@@ -292,7 +286,6 @@ impl Editor<'_> {
             RoutineChange::Options(options) => set_options(self, &mut routine, options)?,
         }
         self.put_routine(routine)?;
-        self.keep_implied_names();
         Ok(["ALTER FUNCTION", "ALTER PROCEDURE", "ALTER ROUTINE"][name.kind as usize])
     }
 

@@ -165,7 +165,7 @@ fn has_same_row(old: &Entry, new: &Entry) -> bool {
 }
 
 /// As by a session in the entry's own database.
-fn seen_from(catalog: &Catalog, entry: &Entry) -> Catalog {
+pub(super) fn seen_from(catalog: &Catalog, entry: &Entry) -> Catalog {
     let schema = catalog.schema_numbered(entry.place().1);
     let temporary = schema.filter(|own| own.session.is_some()).map(|own| own.oid);
     catalog.searched_by(Search { database: schema.map(|own| own.database), temporary, ..Search::default() })

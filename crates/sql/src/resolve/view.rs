@@ -38,26 +38,8 @@ impl Resolver<'_> {
         let tree = lg_syntax::query(written)?;
         refuse_parameters(&tree)?;
         let (headings, notes) = lg_query::take_notes(&tree, self.catalog, &Vocabulary)?;
-        let definition = Definition { words: notes.names.clone(), ..Definition::default() };
-        let mut holes = Holes {
-            resolver: self,
-            written,
-            notes: &notes,
-            edits: Edits::default(),
-            definition,
-            fixes_rows: false,
-            refusal: None,
-        };
-        // The first walk only finds out whether it is sealed.
-        ast::Walk::walk(&tree, &mut holes);
-        holes.refusal.take().filter(|_| !self.is_stored()).map_or(Ok(()), Err)?;
         let gives_rows = headings.iter().any(|(_, ty)| matches!(ty.element().unwrap_or(ty), Type::Record(_)));
-        (holes.edits, holes.fixes_rows) = (Edits::default(), holes.definition.sealed || gives_rows);
-        self.check_usage(written, &tree)?;
-        self.fix_routines(&tree, &notes.routines, &mut holes.edits)?;
-        self.fix_constants(&tree, &notes.literals, false, &mut holes.edits)?;
-        ast::Walk::walk(&tree, &mut holes);
-        let mut definition = Definition { parts: holes.edits.apply(written), ..holes.definition };
+        let mut definition = self.with_holes(written, &tree, &notes, Edits::default(), gives_rows)?;
         // A sealed relation may come to be read through a subquery, which has neither.
         let needs_table = |read: &Read| {
             read.key.is_some() || read.used.iter().any(|&used| read.columns.iter().all(|own| own.0 != used))
@@ -73,6 +55,36 @@ impl Resolver<'_> {
             rename_outputs(&mut definition, &columns, headings.len());
         }
         Ok((definition, columns))
+    }
+
+    /// `edits` go before its own.
+    pub(super) fn with_holes(
+        self,
+        written: &str,
+        tree: &ast::Query,
+        notes: &Notes,
+        edits: Edits,
+        gives_rows: bool,
+    ) -> Result<Definition> {
+        let definition = Definition { words: notes.names.clone(), ..Definition::default() };
+        let mut holes = Holes {
+            resolver: self,
+            written,
+            notes,
+            edits: Edits::default(),
+            definition,
+            fixes_rows: false,
+            refusal: None,
+        };
+        // The first walk only finds out whether it is sealed.
+        ast::Walk::walk(tree, &mut holes);
+        (holes.edits, holes.fixes_rows) = (edits, holes.definition.sealed || gives_rows);
+        self.check_usage(written, tree)?;
+        self.fix_routines(tree, &notes.routines, &mut holes.edits)?;
+        self.fix_constants(tree, &notes.literals, false, &mut holes.edits)?;
+        ast::Walk::walk(tree, &mut holes);
+        holes.refusal.take().filter(|_| !self.is_stored()).map_or(Ok(()), Err)?;
+        Ok(Definition { parts: holes.edits.apply(written), ..holes.definition })
     }
 
     fn columns(self, headings: &Columns, named: &Columns) -> Result<Columns> {

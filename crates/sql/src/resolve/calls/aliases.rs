@@ -28,11 +28,7 @@ pub fn with_old_names(before: &Catalog, after: &Catalog) -> Vec<Entry> {
             }
         })
     };
-    if after.has_routines() {
-        touched(before, after).into_iter().filter_map(aliased).collect()
-    } else {
-        Vec::new()
-    }
+    touched(before, after).into_iter().filter_map(aliased).collect()
 }
 
 fn with_aliases(query: &Definition, before: &Catalog, after: &Catalog) -> Result<Definition> {

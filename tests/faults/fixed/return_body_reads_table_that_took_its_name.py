@@ -1,5 +1,5 @@
-"""A function whose body is RETURN .. follows its table through a rename in PostgreSQL 18. Here it reads whichever table has
-the old name. With CONTROL=1 nothing is renamed."""
+"""A function whose body is RETURN .. must follow its table through a rename, as in PostgreSQL 18, and not read
+another that takes the old name. With CONTROL=1 nothing is renamed."""
 
 import os
 import sys
