@@ -3,7 +3,7 @@
 import itertools
 
 import pytest
-from twins import answers, assert_alike, new_database
+from twins import answers, as_role, assert_alike, connect, new_database
 
 FUNCTIONS = {
     "inlined": "LANGUAGE sql AS $$ SELECT '{}' $$",
@@ -110,3 +110,45 @@ def test_role_and_settings_come_back(url, postgres_url):
         script += [f"ann> DO $$ BEGIN {first}; {change}; RAISE {error}; END $$"]
         script += ["ann> SELECT current_user::text, current_setting('role'), current_setting('search_path')"]
     assert_alike(" ¦ ".join(script), url, postgres_url)
+
+
+HIDING = [
+    "docs JOIN members USING (team) WHERE who = current_user",
+    "docs WHERE team IN (SELECT team FROM members WHERE who = 'ann')",
+    "docs LEFT JOIN members m ON m.team = docs.team AND who = 'bob' WHERE m.team IS NULL",
+]
+PRYING = [
+    "SELECT count(*) FROM own WHERE v::int > 5",
+    "SELECT count(*) FROM own JOIN numbers ON n = v::int",
+    "SELECT count(*) FROM numbers WHERE n IN (SELECT v::int FROM own)",
+    "SELECT * FROM own ORDER BY v::int DESC LIMIT 3",
+    "SELECT team, max(v::int) FROM own GROUP BY team",
+    "SELECT * FROM own WHERE v > 'h' AND v::int > 0 LIMIT 1",
+]
+
+
+def test_no_error_shows_a_row_that_a_join_hides(url):
+    """A cast of any hidden row would fail."""
+    with new_database(url) as twin, connect(twin) as db, connect(as_role(twin, "ann")) as ann:
+        db.execute("""CREATE TABLE numbers AS SELECT generate_series(1, 20000) AS n; GRANT SELECT ON numbers TO ann;
+            CREATE TABLE members (team int PRIMARY KEY, who text);
+            INSERT INTO members SELECT n - 1, (ARRAY['bob', 'ann'])[n % 2 + 1] FROM numbers WHERE n <= 100;
+            CREATE TABLE docs (id int PRIMARY KEY, team int, v text); CREATE INDEX ON docs (v);
+            INSERT INTO docs SELECT n, n % 100, repeat('hidden', n % 2) || n FROM numbers""")
+        for rows in HIDING:
+            db.execute(f"CREATE OR REPLACE VIEW own AS SELECT docs.* FROM {rows}; GRANT SELECT ON own TO ann")
+            for workers, query in itertools.product([0, 3], PRYING):
+                ann.execute(f"SET leasegrid.workers = {workers}")
+                assert "hidden" not in str(ann.execute(query).fetchall())
+
+
+def test_a_dropped_role_hears_no_notification(url):
+    with connect(url) as db, connect(url) as other:
+        db.execute("CREATE USER gone PASSWORD 'gone'")
+        with connect(as_role(url, "gone")) as gone:
+            gone.execute("LISTEN news")
+            other.execute("LISTEN news")
+            db.execute("DROP USER gone")
+            db.execute("NOTIFY news")
+            assert list(other.notifies(stop_after=1, timeout=60))
+            assert not list(gone.notifies(timeout=0.5))

@@ -43,8 +43,8 @@ pub use names::{FullName, Relation, Space, no_such_relation};
 pub use publication::{Joined, Operation, Publication};
 pub use role::{ADMIN, Access, Grants, PUBLIC, Privilege, READ_ALL, Role};
 pub use routine::{
-    Declared, Language, Parallel, Parameter, ParameterMode, Precedence, Routine, Traits, Variables,
-    Volatility, check_routines_are_active,
+    Constants, Declared, Language, Parallel, Parameter, ParameterMode, Precedence, Routine, Traits,
+    Variables, Volatility, check_routines_are_active,
 };
 pub use schema::{Class, Database, DefaultPrivileges, Presets, Schema};
 pub use search::{SYSTEM_SCHEMAS, Search, TEMPORARY_SCHEMA, no_such_schema};

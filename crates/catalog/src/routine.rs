@@ -108,6 +108,27 @@ pub struct Variables {
     /// For each parameter, the parts of its name. One of type `void` stands for a field that its row lacks.
     pub names: Vec<Vec<String>>,
     pub precedence: Precedence,
+    /// For each parameter, unless all have the database's.
+    pub collations: Vec<Option<lg_value::Collation>>,
+    pub values: Constants,
+}
+
+/// The values of the variables, for a statement that can have no parameters. No plan with any is shared.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Constants(pub Vec<(Type, lg_value::Value)>);
+
+impl Eq for Constants {}
+
+impl std::hash::Hash for Constants {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        self.0.len().hash(state);
+    }
+}
+
+impl Variables {
+    pub fn new(names: Vec<Vec<String>>, precedence: Precedence) -> Variables {
+        Variables { names, precedence, collations: Vec::new(), values: Constants::default() }
+    }
 }
 
 /// What a name means if both a variable and a column have it.

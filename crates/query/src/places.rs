@@ -15,13 +15,13 @@ use lg_types::{HashMap, NodeId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::site::{decode, encode};
 
 const ASK_AGAIN: Duration = Duration::from_millis(100);
-/// One that has no place yet leaves the holders this long to tell a new keeper of theirs.
+/// A node that may just have become the keeper leaves the holders this long to tell it of their places.
 const HOLDERS_FIRST: Duration = Duration::from_millis(500);
 /// A client may close a connection and open the next at once, and the keeper hear of the two in either order.
 const LEAVING_TIME: Duration = Duration::from_millis(200);
@@ -66,6 +66,8 @@ pub struct Places {
     /// The transport's, so that only its thread takes the lock.
     runtime: tokio::runtime::Handle,
     counts: Mutex<(HashMap<Counted, Count>, u64)>,
+    /// The live nodes, and since when this one has known them so.
+    live: Mutex<(Vec<NodeId>, Instant)>,
 }
 
 #[derive(Default)]
@@ -75,17 +77,26 @@ struct Count {
     line: BTreeMap<u64, (u32, oneshot::Sender<()>)>,
 }
 
+fn live_nodes(map: &ClusterMap) -> impl Iterator<Item = NodeId> {
+    map.nodes.values().filter(|node| node.state.is_live()).map(|node| node.id)
+}
+
 fn keeper(map: &ClusterMap, counted: Counted) -> Option<NodeId> {
     let (Counted::Connections(role) | Counted::Queries(role) | Counted::Shuffles { role, .. }) = counted;
-    let live = map.nodes.values().filter(|node| node.state.is_live()).map(|node| node.id);
     // Rendezvous hashing, by a rule that every release can repeat.
-    live.max_by_key(|node| (u64::from(role) << 16 | u64::from(node.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+    live_nodes(map)
+        .max_by_key(|node| (u64::from(role) << 16 | u64::from(node.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15))
 }
 
 impl Places {
     pub(crate) fn start(net: Net, control: Arc<dyn Control>) -> Arc<Places> {
         let runtime = tokio::runtime::Handle::current();
-        let places = Arc::new(Places { net, control, runtime, counts: Mutex::default() });
+        let (mut maps, live) = (control.watch(), Mutex::new((Vec::new(), Instant::now())));
+        let places = Arc::new(Places { net, control, runtime, counts: Mutex::default(), live });
+        let weak = Arc::downgrade(&places);
+        tokio::spawn(async move {
+            while weak.upgrade().map(|own| own.settled_at()).is_some() && maps.changed().await.is_ok() {}
+        });
         let own = places.clone();
         places.net.accept(move |from, take: Take, answer, stream| {
             own.runtime.spawn(own.clone().keep(from, take, answer, stream));
@@ -137,13 +148,32 @@ impl Places {
                 is_refused = is_refused => if is_refused { return },
                 true = is_moved => {}
             }
-            if tell.is_some() && keeper(&self.control.map(), counted) != Some(node) {
-                sleep(HOLDERS_FIRST).await;
-            }
         }
     }
 
+    /// When the holders will have found their keepers again.
+    fn settled_at(&self) -> Instant {
+        let (now, mut known) = (Vec::from_iter(live_nodes(&self.control.map())), self.live.lock());
+        if known.0 != now {
+            *known = (now, Instant::now());
+        }
+        known.1 + HOLDERS_FIRST
+    }
+
+    /// The asker's map may be ahead of this node's.
+    async fn await_holders(&self, counted: Counted) {
+        let mut maps = self.control.watch();
+        drop(maps.wait_for(|map| keeper(map, counted).is_none_or(|own| own == self.net.id())).await);
+        sleep_until(self.settled_at()).await;
+    }
+
     async fn keep(self: Arc<Self>, from: NodeId, take: Take, mut answer: Sender, mut stream: Receiver) {
+        if take.limit != u32::MAX && !matches!(take.counted, Counted::Shuffles { .. }) {
+            tokio::select! {
+                () = self.await_holders(take.counted) => {}
+                _ = stream.recv() => return answer.finish(),
+            }
+        }
         let (given, turn) = oneshot::channel();
         let id = self.change(take.counted, |count, id| drop(count.line.insert(id, (take.limit, given))));
         let serve = async {
@@ -198,7 +228,6 @@ mod tests {
     use lg_control::LocalCluster;
     use lg_mux::MemoryNetwork;
     use lg_types::Host;
-    use tokio::time::Instant;
 
     use super::*;
 
@@ -226,6 +255,15 @@ mod tests {
             waits.sort();
             assert_eq!(waits, starts);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_keeper_that_restarts_unnoticed_hears_the_holders_first() {
+        let ((network, cluster, all), counted) = (start(), Counted::Connections(7));
+        let (_held, keeper) = (all[2].take(counted, 1).await.unwrap(), all[0].net.id());
+        network.crash(keeper);
+        let again = Places::start(network.start(keeper), cluster.join(&Host::real(keeper)));
+        assert!(again.take(counted, 1).await.is_none());
     }
 
     #[tokio::test(start_paused = true)]

@@ -53,8 +53,26 @@ impl ast::Visitor for Mentions {
     }
 
     fn query(&mut self, query: &ast::Query) {
-        let ast::Body::Select(select) = &query.body else { return };
-        for output in &select.outputs {
+        match &query.body {
+            ast::Body::Select(select) => self.rows_among(&select.outputs),
+            ast::Body::Write(write) => self.returned_by(write),
+            _ => {}
+        }
+    }
+}
+
+impl Mentions {
+    fn returned_by(&mut self, data: &ast::Data) {
+        match data {
+            ast::Data::Insert(own) => self.rows_among(&own.returning),
+            ast::Data::Modify(own) => self.rows_among(&own.returning),
+            ast::Data::Merge(own) => self.rows_among(&own.returning),
+            ast::Data::Query(_) => {}
+        }
+    }
+
+    fn rows_among(&mut self, outputs: &[ast::Output]) {
+        for output in outputs {
             if let ast::Output::Star { table: Some(row), .. } = output {
                 self.names.insert(vec![row.name.clone(), "*".into()]);
             }
@@ -186,7 +204,13 @@ impl Builder {
         let mut mentions = Mentions::default();
         match lg_syntax::parse(&text) {
             Ok(Command::Data(data) | Command::Call(data) | Command::Explain { data, .. }) => {
-                data.walk(&mut mentions)
+                data.walk(&mut mentions);
+                mentions.returned_by(&data);
+            }
+            Ok(Command::Define(define)) => {
+                if let ast::Define::CreateTable(table) = &*define {
+                    table.query.walk(&mut mentions);
+                }
             }
             Ok(_) => {}
             Err(error) if error.state == SqlState::FEATURE_NOT_SUPPORTED => self.code.refusals.push(error),
@@ -206,8 +230,7 @@ impl Builder {
             }
         }
         sources.iter().flatten().for_each(|own| self.trigger_arguments.note_read(own.slot));
-        let variables =
-            (!names.is_empty()).then(|| Arc::new(Variables { names, precedence: self.precedence }));
+        let variables = (!names.is_empty()).then(|| Arc::new(Variables::new(names, self.precedence)));
         self.statements += 1;
         Ok(Sql { number: self.statements - 1, text, variables, sources })
     }

@@ -39,6 +39,11 @@ pub fn compile(routine: &Routine) -> Result<Code> {
                 let sql = builder.statement(text.into())?;
                 builder.push(if is_result { Step::ReturnRows(sql) } else { Step::Discard(sql) });
             }
+            if builder.returns_nothing && !routine.is_procedure && !routine.returns_set {
+                // Only PL/pgSQL gives an empty value.
+                let null = builder.expression("NULL")?;
+                builder.push(Step::Return(Some(null)));
+            }
             Ok(builder.finish())
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use lg_catalog::{Oid, Variables};
 use lg_types::{Error, Result};
-use lg_value::{Context, Type, Value};
+use lg_value::{Collation, Context, Type, Value};
 
 use crate::VariableType;
 
@@ -23,6 +23,8 @@ pub trait Machine: Send {
 
     /// The [`Shape::rules`] of one of its columns.
     fn field_rules(&self, relation: Oid, field: &str) -> Option<String>;
+
+    fn field_collation(&self, relation: Oid, field: &str) -> Option<Collation>;
 
     fn context(&self) -> Context;
 
@@ -70,6 +72,8 @@ pub struct Answer {
     /// How many rows it read or wrote, unless it is a command.
     pub count: Option<u64>,
     pub is_write: bool,
+    /// It defines something, so its count is not for `FOUND`.
+    pub is_definition: bool,
     /// For a `CALL`: the parameter that was given for each output, if one was.
     pub outputs: Option<Vec<Option<usize>>>,
 }
@@ -81,6 +85,7 @@ pub struct Shape {
     pub ty: Option<Type>,
     /// A type to cast each value to as well, which has rules that `ty` does not show, as a domain has.
     pub rules: Option<String>,
+    pub collation: Option<Collation>,
     /// The table, view or composite type whose row it is.
     pub relation: Option<Oid>,
 }

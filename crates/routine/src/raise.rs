@@ -1,6 +1,6 @@
 //! `RAISE`, `ASSERT`, and what `GET STACKED DIAGNOSTICS` reads of an error.
 
-use lg_types::{Error, Result, SqlState, error};
+use lg_types::{Broken, Error, Result, SqlState, error};
 
 use crate::Level;
 use crate::code::{Item, Raise, Sql};
@@ -23,7 +23,7 @@ impl Call<'_> {
                 message.extend([self.text_of(value).await?.as_deref().unwrap_or("<NULL>"), piece]);
             }
         }
-        let (mut detail, mut hint, mut table, mut part) = (None, None, None, None);
+        let (mut detail, mut hint, mut table, mut column, mut constraint) = (None, None, None, None, None);
         for (item, value) in options {
             let null = || error!(NULL_NOT_ALLOWED, "RAISE statement option cannot be null");
             let text = self.text_of(value).await?.ok_or_else(null)?;
@@ -35,7 +35,8 @@ impl Call<'_> {
                 Item::Detail => detail.replace(text).is_some(),
                 Item::Hint => hint.replace(format!("{HINT}{text}")).is_some(),
                 Item::Table => table.replace(text).is_some(),
-                Item::Column | Item::Constraint => part.replace(text).is_some(),
+                Item::Column => column.replace(text).is_some(),
+                Item::Constraint => constraint.replace(text).is_some(),
                 _ => message.replace(text).is_some(),
             };
             if was_set {
@@ -54,8 +55,9 @@ impl Call<'_> {
         }
         let mut raised = Error::new(state, message.unwrap_or(name));
         raised.detail = detail.into_iter().chain(hint).reduce(|detail, hint| format!("{detail}\n{hint}"));
-        if table.is_some() || part.is_some() {
-            raised = raised.breaking(&table.unwrap_or_default(), &part.unwrap_or_default());
+        if table.is_some() || column.is_some() || constraint.is_some() {
+            let [table, column, name] = [table, column, constraint].map(Option::unwrap_or_default);
+            raised.broken = Some(Box::new(Broken { table, column, name }));
         }
         match level {
             Some(level) => self.machine.tell(*level, raised).await?,
@@ -75,29 +77,30 @@ impl Call<'_> {
 
 /// The node itself acts on these: it starts a statement again, or ends the session, or leaves the outcome open.
 fn is_reserved(state: SqlState) -> bool {
-    matches!(
-        &state.0,
-        [b'4', b'0', b'L', ..]
-            | [b'0', b'A', b'L', ..]
-            | b"40003"
-            | [b'5', b'7', b'P', ..]
-            | [b'0', b'8', ..]
-            | b"25P03"
-    )
+    state.is_fatal()
+        || matches!(
+            &state.0,
+            [b'4', b'0', b'L', ..]
+                | [b'0', b'A', b'L', ..]
+                | b"40003"
+                | [b'5', b'7', b'P', ..]
+                | [b'0', b'8', ..]
+        )
 }
 
 pub fn item_of(error: &Error, item: Item) -> &str {
     let whole = error.detail.as_deref().unwrap_or_default();
-    let (detail, hint) = whole.rsplit_once(HINT).unwrap_or((whole, ""));
-    let is_of_column = error.state == SqlState::NOT_NULL_VIOLATION;
+    let after_detail = whole.split_once(&format!("\n{HINT}"));
+    let (detail, hint) =
+        whole.strip_prefix(HINT).map(|hint| ("", hint)).or(after_detail).unwrap_or((whole, ""));
     match (item, &error.broken) {
         (Item::State, _) => error.state.as_str(),
         (Item::Message, _) => &error.message,
-        (Item::Detail, _) => detail.strip_suffix('\n').unwrap_or(detail),
+        (Item::Detail, _) => detail,
         (Item::Hint, _) => hint,
         (Item::Table, Some(broken)) => &broken.table,
-        (Item::Column, Some(broken)) if is_of_column => &broken.name,
-        (Item::Constraint, Some(broken)) if !is_of_column => &broken.name,
+        (Item::Column, Some(broken)) => &broken.column,
+        (Item::Constraint, Some(broken)) => &broken.name,
         _ => "",
     }
 }

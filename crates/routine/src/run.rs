@@ -1,9 +1,11 @@
 //! Takes a body's steps.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use lg_catalog::{Precedence, Variables};
 use lg_types::{Error, Result, SqlState, error};
-use lg_value::{Fields, Type, Value};
+use lg_value::{Coercion, Fields, Type, Value};
 
 use crate::code::{Code, Declaration, Destination, Item, Items, Label, Query, Slot, Source, Sql, Step};
 use crate::condition::Condition;
@@ -36,6 +38,8 @@ struct Guard<'a> {
 struct Loop {
     items: Box<dyn Iterator<Item = Typed> + Send + Sync>,
     has_run: bool,
+    /// They are an array's, so a lone target takes each whole.
+    are_elements: bool,
     /// What its targets get if it never runs.
     nulls: Option<Typed>,
 }
@@ -92,9 +96,7 @@ impl<'a> Call<'a> {
                 }
             }
             Step::Jump { to, depth } => {
-                while self.guards.pop_if(|guard| guard.depth >= *depth).is_some() {
-                    self.machine.end_block();
-                }
+                self.leave_guards(*depth);
                 return Ok(Flow::To(*to));
             }
             Step::Unless { condition, to } if !self.holds(condition).await? => return Ok(Flow::To(*to)),
@@ -117,7 +119,10 @@ impl<'a> Call<'a> {
                     }
                     return Ok(Flow::To(*end));
                 };
-                self.assign_row(targets, item).await?;
+                match &targets[..] {
+                    [only] if self.loops[end].are_elements => self.assign(only, item).await?,
+                    _ => self.assign_row(targets, item).await?,
+                }
             }
             Step::Close { end } => {
                 let has_run = self.loops.remove(end).is_some_and(|own| own.has_run);
@@ -126,14 +131,30 @@ impl<'a> Call<'a> {
             Step::Return(_) if let Some(rows) = self.set.take() => {
                 return Ok(Flow::Return(Value::Array(rows)));
             }
-            Step::Return(value) => return self.result(value.as_ref()).await.map(Flow::Return),
+            Step::Return(Some(value)) => {
+                let value = self.evaluate(value).await?;
+                // No handler of its own catches what is wrong with its result.
+                self.leave_guards(0);
+                return self.as_result(value).await.map(Flow::Return);
+            }
+            Step::Return(None) => return Ok(Flow::Return(self.outputs())),
             Step::ReturnNext(value) => {
-                let row = self.result(value.as_ref()).await?;
+                let mut row = match value {
+                    Some(value) => {
+                        let value = self.evaluate(value).await?;
+                        self.as_result(value).await?
+                    }
+                    None => self.outputs(),
+                };
+                if let (Some(Type::Record(fields)), Value::Null) = (&self.returns.ty, &row) {
+                    row = vec![Value::Null; fields.len()].into();
+                }
                 self.set.get_or_insert_default().push(row);
             }
             Step::ReturnQuery(query) => {
                 let answer = self.answer(query, Wanted::All).await?;
                 self.note_count(answer.count, true);
+                self.check_needs_no_cast(answer.columns())?;
                 let rows = self.results_in(answer).await?;
                 self.set.get_or_insert_default().extend(rows);
             }
@@ -164,6 +185,12 @@ impl<'a> Call<'a> {
             Step::Fail(error) => return Err(error.clone()),
         }
         Ok(Flow::Onward)
+    }
+
+    fn leave_guards(&mut self, depth: usize) {
+        while self.guards.pop_if(|guard| guard.depth >= depth).is_some() {
+            self.machine.end_block();
+        }
     }
 
     /// Leaves blocks until one has a handler for `error`, and returns where that begins.
@@ -203,8 +230,13 @@ impl<'a> Call<'a> {
         if let Some(element) = shape.ty.take_if(|ty| is_array && ty.element().is_none()) {
             // Casts know no arrays of domains.
             let rules = shape.rules.filter(|own| own.ends_with(')')).map(|own| own + "[]");
-            shape = Shape { rules, ..element.array().into() };
+            shape = Shape { rules, collation: shape.collation, ..element.array().into() };
         }
+        // As in PostgreSQL, a call's collation is its variables' too.
+        shape.collation = self.cells[..self.code.parameters]
+            .first()
+            .and_then(|own| own.shape.collation)
+            .or(shape.collation);
         self.cells[slot] = Cell::new(shape, Value::Null);
         let value = match default {
             Some(default) => self.evaluate(default).await?,
@@ -218,8 +250,11 @@ impl<'a> Call<'a> {
         let read = |source: &Option<Source>| {
             source.as_ref().and_then(|own| self.read(own)).unwrap_or(absent.clone())
         };
-        let (types, values) = sql.sources.iter().map(read).map(|own| (own.ty, own.value)).unzip();
-        let (text, number, variables) = (&sql.text, Some(sql.number), sql.variables.as_ref());
+        let (types, values): (Vec<_>, _) =
+            sql.sources.iter().map(read).map(|own| (own.ty, own.value)).unzip();
+        let collated = self.collated(sql, &types);
+        let (text, number, variables) =
+            (&sql.text, Some(sql.number), collated.as_ref().or(sql.variables.as_ref()));
         let answer = self.machine.run(Request { text, number, variables, types, values, wanted }).await;
         // The binder has taken the name of a field that is missing for that of a table's column.
         answer.map_err(|error| {
@@ -232,6 +267,18 @@ impl<'a> Call<'a> {
             };
             sql.sources.iter().flatten().find(is_blamed).map(|own| self.no_field(own)).unwrap_or(error)
         })
+    }
+
+    /// Its variables, if any has a collation of its own.
+    fn collated(&self, sql: &Sql, types: &[Type]) -> Option<Arc<Variables>> {
+        let collations = sql.sources.iter().zip(types).map(|(source, ty)| {
+            let Source { slot, field } = source.as_ref().filter(|_| ty.is_collatable())?;
+            self.collation_of(*slot, field.as_deref())
+        });
+        collations.clone().flatten().next()?;
+        let plain =
+            sql.variables.as_deref().cloned().unwrap_or(Variables::new(Vec::new(), Precedence::Neither));
+        Some(Arc::new(Variables { collations: collations.collect(), ..plain }))
     }
 
     async fn answer(&mut self, query: &Query, wanted: Wanted) -> Result<Answer> {
@@ -297,7 +344,7 @@ impl<'a> Call<'a> {
             None => Wanted::Count,
         };
         let mut answer = self.answer(query, wanted).await?;
-        self.note_count(answer.count, written.is_some());
+        self.note_count(answer.count, written.is_some() && !answer.is_definition);
         let Some(Destination { targets, is_strict }) = into else {
             return match (written, answer.outputs.take()) {
                 (Some(sql), Some(outputs)) => self.take_outputs(sql, outputs, answer).await,
@@ -338,6 +385,7 @@ impl<'a> Call<'a> {
 
     async fn open(&mut self, items: &Items) -> Result<Loop> {
         let mut nulls = None;
+        let are_elements = matches!(items, Items::Elements(_));
         let items: Box<dyn Iterator<Item = Typed> + Send + Sync> = match items {
             Items::Range { from, to, by, is_reversed } => {
                 let mut numbers = [1; 3];
@@ -382,21 +430,17 @@ impl<'a> Call<'a> {
                 Box::new(items_of(value).into_iter().map(move |value| Typed { ty: ty.clone(), value }))
             }
         };
-        Ok(Loop { items, has_run: false, nulls })
+        Ok(Loop { items, has_run: false, are_elements, nulls })
     }
 
-    /// With no `value`, that of the outputs.
-    async fn result(&mut self, value: Option<&Sql>) -> Result<Value> {
+    /// The result of a `RETURN` that has no value.
+    fn outputs(&self) -> Value {
         let output = |slot: &Slot| self.cells[*slot].held.value.clone();
-        let value = match (value, &self.code.outputs[..]) {
-            (Some(value), _) => self.evaluate(value).await?,
-            (None, []) => return Ok("".into()),
-            (None, [only]) if Some(&self.cells[*only].held.ty) == self.returns.ty.as_ref() => {
-                return Ok(output(only));
-            }
-            (None, all) => return Ok(Value::Array(all.iter().map(output).collect())),
-        };
-        self.as_result(value).await
+        match &self.code.outputs[..] {
+            [] => "".into(),
+            [only] if Some(&self.cells[*only].held.ty) == self.returns.ty.as_ref() => output(only),
+            all => Value::Array(all.iter().map(output).collect()),
+        }
     }
 
     async fn as_result(&mut self, given: Typed) -> Result<Value> {
@@ -407,6 +451,21 @@ impl<'a> Call<'a> {
             return Err(mismatch());
         }
         Ok(self.fitted(given, self.returns).await?.value)
+    }
+
+    /// PostgreSQL wants the very types from `RETURN QUERY`. Here others pass too, if that changes no value.
+    fn check_needs_no_cast(&self, columns: &[(String, Type)]) -> Result<()> {
+        let wanted = match &self.returns.ty {
+            Some(Type::Record(fields)) => &fields[..],
+            other => other.as_slice(),
+        };
+        let suits = |((_, given), wanted): (&(String, Type), &Type)| {
+            let is_float = |ty: &Type| matches!(ty.element().unwrap_or(ty), Type::Float4 | Type::Float8);
+            matches!(given.element().unwrap_or(given), Type::Record(_))
+                || given.unlimited() == wanted.unlimited()
+                || Coercion::Implicit.allows(given, wanted) && !is_float(wanted)
+        };
+        if columns.iter().zip(wanted).all(suits) { Ok(()) } else { Err(mismatch()) }
     }
 
     /// Each row is one result, or else its one column is.

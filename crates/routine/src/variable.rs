@@ -1,7 +1,7 @@
 //! The variables of one call, and how a value comes to have a variable's type.
 
 use lg_types::{Error, Result, error};
-use lg_value::{Coercion, Context, Fields, Type, Value};
+use lg_value::{Coercion, Collation, Context, Fields, Type, Value};
 
 use crate::code::{Slot, Source};
 use crate::run::Call;
@@ -126,7 +126,14 @@ impl Call<'_> {
     /// That of a field of the variable in `slot`.
     pub(crate) fn field_shape(&self, slot: Slot, field: &str, ty: &Type) -> Shape {
         let rules = self.cells[slot].shape.relation.and_then(|own| self.machine.field_rules(own, field));
-        Shape { rules, ..ty.clone().into() }
+        Shape { rules, collation: self.collation_of(slot, Some(field)), ..ty.clone().into() }
+    }
+
+    /// Unless it is the database's.
+    pub(crate) fn collation_of(&self, slot: Slot, field: Option<&str>) -> Option<Collation> {
+        let Shape { collation, relation, .. } = &self.cells[slot].shape;
+        let own = field.map_or(*collation, |field| self.machine.field_collation((*relation)?, field));
+        own.filter(|own| *own != Collation::Default)
     }
 
     pub(crate) async fn assign(&mut self, target: &Source, given: Typed) -> Result<()> {
@@ -143,7 +150,9 @@ impl Call<'_> {
             return Ok(());
         }
         let shape = &mut self.cells[target.slot].shape;
-        if let Some(ty) = shape.relation.and_then(|own| self.machine.altered_row(own)) {
+        // A parameter's type is its caller's too.
+        let relation = shape.relation.filter(|_| target.slot >= self.code.parameters);
+        if let Some(ty) = relation.and_then(|own| self.machine.altered_row(own)) {
             shape.ty = Some(ty);
         }
         let (shape, variable) = (shape.clone(), &self.code.variables[target.slot]);

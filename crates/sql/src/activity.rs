@@ -66,8 +66,6 @@ pub enum Ending {
     TransactionTimeout,
 }
 
-const TRANSACTION_TIMEOUT: SqlState = SqlState(*b"25P04");
-
 /// A table whose line a session leaves now and then, to let writers pass. Meanwhile no owner knows that it waits.
 pub struct AwaitedTable {
     pub id: TableId,
@@ -180,7 +178,7 @@ impl Activity {
                         .with_detail("A node has failed, or the client is too far behind. Connect, LISTEN, and look for work again.")
                 }
                 Some(Ending::TransactionTimeout) => {
-                    Error::new(TRANSACTION_TIMEOUT, "terminating connection due to transaction timeout")
+                    Error::new(SqlState::TRANSACTION_TIMEOUT, "terminating connection due to transaction timeout")
                 }
                 None => error!(ADMIN_SHUTDOWN, "terminating connection due to administrator command"),
             });
@@ -197,15 +195,7 @@ impl Activity {
 
 /// Whether the connection ends with this error.
 pub fn is_fatal(error: &Error) -> bool {
-    use SqlState as S;
-    matches!(
-        error.state,
-        S::CONNECTION_FAILURE
-            | S::ADMIN_SHUTDOWN
-            | S::IDLE_IN_TRANSACTION_TIMEOUT
-            | S::IDLE_SESSION_TIMEOUT
-            | TRANSACTION_TIMEOUT
-    )
+    error.state.is_fatal()
 }
 
 /// One node's sessions.

@@ -54,6 +54,7 @@ states! {
     NO_ACTIVE_TRANSACTION = b"25P01",
     IN_FAILED_TRANSACTION = b"25P02",
     IDLE_IN_TRANSACTION_TIMEOUT = b"25P03",
+    TRANSACTION_TIMEOUT = b"25P04",
     INVALID_STATEMENT_NAME = b"26000",
     INVALID_AUTHORIZATION = b"28000",
     INVALID_PASSWORD = b"28P01",
@@ -131,6 +132,19 @@ impl SqlState {
         str::from_utf8(&self.0).unwrap_or("XX000")
     }
 
+    /// Whether a client's connection ends with it.
+    pub fn is_fatal(self) -> bool {
+        use SqlState as S;
+        matches!(
+            self,
+            S::CONNECTION_FAILURE
+                | S::ADMIN_SHUTDOWN
+                | S::IDLE_IN_TRANSACTION_TIMEOUT
+                | S::IDLE_SESSION_TIMEOUT
+                | S::TRANSACTION_TIMEOUT
+        )
+    }
+
     pub fn class(&self) -> &str {
         self.as_str().get(..2).unwrap_or("XX")
     }
@@ -155,10 +169,11 @@ pub struct Error {
     pub broken: Option<Box<Broken>>,
 }
 
-/// Which constraint a row broke, for drivers. A `NOT NULL` goes by its column.
+/// Which constraint a row broke, for drivers. What does not apply is empty.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Broken {
     pub table: String,
+    pub column: String,
     pub name: String,
 }
 
@@ -180,8 +195,11 @@ impl Error {
         Error { detail: Some(detail.into()), ..self }
     }
 
+    /// A `NOT NULL` goes by its column's name.
     pub fn breaking(self, table: &str, name: &str) -> Error {
-        Error { broken: Some(Box::new(Broken { table: table.into(), name: name.into() })), ..self }
+        let (column, name) = if self.state == SqlState::NOT_NULL_VIOLATION { (name, "") } else { ("", name) };
+        let broken = Broken { table: table.into(), column: column.into(), name: name.into() };
+        Error { broken: Some(Box::new(broken)), ..self }
     }
 
     /// Blames the first character of some text.

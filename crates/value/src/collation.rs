@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Expr, Kind, Letters, Type};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Collation {
     /// The database's.
     Default,

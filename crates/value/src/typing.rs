@@ -30,6 +30,10 @@ pub struct Typer {
     pub has_passing_constant: bool,
     /// The database's.
     pub letters: crate::Letters,
+    /// Those of the parameters, where they are a function's variables.
+    pub collations: Vec<Option<crate::Collation>>,
+    /// A stored call would compute something else if it heeded its arguments' collation, which none did in 0.6.0.
+    pub has_lost_collation: bool,
 }
 
 impl Expr {
@@ -173,7 +177,9 @@ impl Typer {
             ));
         }
         self.params.resize(self.params.len().max(index + 1), Type::Unknown);
-        Ok(Expr::new(Kind::Param(index), self.params[index].clone(), Vec::new()))
+        let collation = self.collations.get(index).copied().flatten().map(crate::Derived::Implicit);
+        Ok(Expr::new(Kind::Param(index), self.params[index].clone(), Vec::new())
+            .collated(collation.unwrap_or_default()))
     }
 
     /// The parameters' types once the statement is bound. One that no use has typed is text.

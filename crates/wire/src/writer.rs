@@ -221,8 +221,9 @@ impl Writer {
         let hint = (state == SqlState::LEASE_LOST).then(|| LOST_LEASE_HINT.into());
         let optional = [(b'D', &error.detail), (b'H', &hint), (b'P', &position), (b'R', &routine)];
         let optional = optional.into_iter().filter_map(|(code, text)| Some((code, text.as_deref()?)));
-        let kind = if state == SqlState::NOT_NULL_VIOLATION { b'c' } else { b'n' };
-        let names = error.broken.iter().flat_map(|own| [(b't', &*own.table), (kind, &own.name)]);
+        let names =
+            error.broken.iter().flat_map(|own| [(b't', &*own.table), (b'c', &own.column), (b'n', &own.name)]);
+        let names = names.filter(|(_, name)| !name.is_empty());
         let names = schema.map(|name| (b's', name)).into_iter().chain(names);
         framed(self.buffer(), tag, |out| {
             for (code, text) in fields.into_iter().chain(optional).chain(names) {

@@ -11,7 +11,7 @@ use lg_catalog::{Catalog, Declared, Definition, Oid, Precedence, Routine, Volati
 use lg_routine::Formula;
 use lg_syntax::ast;
 use lg_types::{Error, HashMap, Result, SqlState, error};
-use lg_value::{Coercion, Expr, Fields, Kind, Type};
+use lg_value::{Coercion, Collation, Derived, Expr, Fields, Kind, Type};
 
 pub(super) use self::inline::IN_BODY;
 use self::overload::{Given, Match};
@@ -125,7 +125,10 @@ impl Binder<'_> {
         let first = [Expr::constant(routine.oid, Type::Oid), expr::null(ty.clone())];
         let kind = Kind::External(if is_volatile { ROUTINE } else { STABLE_ROUTINE });
         let ty = if routine.returns_set { ty.array() } else { ty };
-        let mut value = Expr::new(kind, ty, first.into_iter().chain(args).collect());
+        let collation = collation_of(&args);
+        let last = collation.map(|own| Expr::constant(own.name(), Type::Text));
+        let mut value = Expr::new(kind, ty, first.into_iter().chain(args).chain(last).collect())
+            .collated(collation.map(Derived::Implicit).unwrap_or_default());
         if routine.returns_set || clause == Clause::From {
             value = self.once(value);
         }
@@ -233,7 +236,11 @@ impl Binder<'_> {
         let is_named = |parts: &Vec<String>| {
             parts.split_last().is_some_and(|(last, rest)| last == name && rest == qualifier)
         };
-        let value = self.typer.param(variables.names.iter().position(is_named)?).ok()?;
+        let place = variables.names.iter().position(is_named)?;
+        let value = match variables.values.0.get(place) {
+            Some((ty, value)) => Expr::constant(value.clone(), ty.clone()),
+            None => self.typer.param(place).ok()?,
+        };
         (value.ty != Type::Void).then_some((value, variables.precedence))
     }
 
@@ -259,6 +266,11 @@ impl Binder<'_> {
             |name: String| Ok(Field::new(None, name.clone(), value.clone().field(&name)?, Reach::Plain));
         Some(fields.names().map(field).collect())
     }
+}
+
+/// That of a call's parameters and variables, unless it is the database's.
+fn collation_of(args: &[Expr]) -> Option<Collation> {
+    Derived::among(args).known().filter(|own| *own != Collation::Default)
 }
 
 fn heading_of(routine: &Routine) -> Option<String> {

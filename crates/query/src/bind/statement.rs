@@ -69,6 +69,7 @@ impl<'a> Namespace<'a> {
             with_may_write: true,
             ..Binder::new(self)
         };
+        binder.typer.collations.extend(self.catalog.search.variables.iter().flat_map(|own| &own.collations));
         binder.foresee_whole_rows(statement);
         let (relation, returns) = binder.data(statement)?;
         binder.finish(relation, returns)

@@ -22,7 +22,8 @@ impl Parser<'_> {
     ) -> Result<Label> {
         let end = self.out.label();
         self.out.scopes.push(Scope { label: label.clone(), ..Scope::default() });
-        self.enclosing.push(Enclosing { label: label.clone(), start, end, depth: self.blocks });
+        let has_items = matches!(self.peek(), "for" | "foreach");
+        self.enclosing.push(Enclosing { label: label.clone(), start, end, has_items, depth: self.blocks });
         rule(self, end)?;
         self.enclosing.pop();
         self.out.scopes.pop();

@@ -161,6 +161,8 @@ impl Parser<'_> {
         if let Some(condition) = self.expression_after("when", &[";"])? {
             self.out.push(Step::Unless { condition, to: onward });
         }
+        let left = self.enclosing.iter().rev().take_while(|own| own.end != to && own.start != Some(to));
+        self.out.code.steps.extend(left.filter(|own| own.has_items).map(|own| Step::Close { end: own.end }));
         self.out.push(Step::Jump { to, depth });
         self.out.place(onward);
         Ok(())

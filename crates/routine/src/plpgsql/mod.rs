@@ -38,6 +38,8 @@ struct Enclosing {
     /// A loop's.
     start: Option<Label>,
     end: Label,
+    /// It is a `FOR` or a `FOREACH`.
+    has_items: bool,
     /// As [`Parser::blocks`], at its start.
     depth: usize,
 }
@@ -164,7 +166,10 @@ impl<'a> Parser<'a> {
     /// Whatever name comes next, with what it means as a variable.
     fn variable(&mut self) -> Result<Option<Source>> {
         if self.kind() == TokenKind::Parameter {
-            let number = self.take()[1..].parse().unwrap_or(0);
+            let number = self.take()[1..].parse().unwrap_or(usize::MAX);
+            if number == 0 {
+                return Err(Error::unsupported("the variable $0"));
+            }
             let (slot, field) = (self.out.numbered(number)?, self.eat(".").then(|| self.name()).transpose()?);
             return Ok(Some(Source { slot, field }));
         }

@@ -6,6 +6,10 @@ use super::{Client, Connection};
 
 impl Connection {
     pub(super) fn write_notifications(&mut self) {
+        // Its next statement tells it why.
+        if self.session.check_login(&self.session.catalog()).is_err() {
+            self.session.listener = None;
+        }
         if let Some(listener) = self.session.listener.as_ref().filter(|_| !self.session.transaction.started) {
             // A full buffer doubles.
             while (!self.writer.is_full() || lg_memory::has_room(self.writer.unsent().len()))

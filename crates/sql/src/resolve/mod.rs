@@ -130,6 +130,10 @@ impl Resolver<'_> {
         refuse([(table.is_none() && names_a_column, "a column in DEFAULT")])?;
         let bound = Vocabulary::beside(self.catalog).scalar(&mut typer, table, &tree, clause)?;
         finish(&mut typer, bound)?;
+        refuse([(
+            typer.has_lost_collation && matches!(self.origin, Origin::Statement(_)),
+            "a stored call whose result depends on its arguments' collation",
+        )])?;
         let (mut edits, mut columns) = (Edits::default(), Vec::new());
         self.check_usage(written, &tree)?;
         if self.catalog.has_routines() {

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use lg_catalog::{Catalog, Declared, Oid, Precedence, Privilege, Variables};
+use lg_catalog::{Catalog, Column, Constants, Declared, Oid, Precedence, Privilege, Variables};
 use lg_query::{Effect, TRANSITION_TABLE};
 use lg_routine::{Answer, Level, Machine, Request, Shape, VariableType, Wanted};
 use lg_syntax::ast;
 use lg_types::{Error, HashMap, Result, SqlState, error};
-use lg_value::{Context, Kind as ExprKind, Type, Value};
+use lg_value::{Collation, Context, Kind as ExprKind, Type, Value};
 use lg_wire::Severity;
 
 use super::Occasion;
@@ -63,7 +63,7 @@ impl<'a> Runner<'a> {
         let mut variables = None;
         for &(name, ty, rows) in &self.occasion.as_ref()?.tables {
             if name.contains('"') || request.text.to_lowercase().contains(&name.to_lowercase()) {
-                let none = Variables { names: Vec::new(), precedence: Precedence::Neither };
+                let none = Variables::new(Vec::new(), Precedence::Neither);
                 let names = &mut variables
                     .get_or_insert(request.variables.map_or(none, |own| Variables::clone(own)))
                     .names;
@@ -123,6 +123,12 @@ impl<'a> Runner<'a> {
         }
         let (mut executor, mut bound) =
             (self.frame.executor(), Bound { statement, arguments, simple: None, untold: None });
+        if let (Some(Command::Define(_)), Some(variables)) = (bound.statement.command(), request.variables) {
+            // A definition's query has no parameters.
+            let values = request.types.iter().cloned().zip(request.values.iter().cloned()).collect();
+            let variables = Variables { values: Constants(values), ..Variables::clone(variables) };
+            executor.session.transaction.nesting.variables = Some(Arc::new(variables));
+        }
         // A command may change what only the transaction's new start undoes.
         executor.attempt.wrote |= bound.statement.command().is_some();
         let mut inner = executor.nest().into_host();
@@ -189,7 +195,15 @@ impl Executor<'_> {
             Count::None => (None, false),
         };
         let columns = statement.columns.clone().map(|own| own as _);
-        Ok(Answer { columns, rows, count, is_write, outputs: outputs_of(statement, &self.session.catalog()) })
+        let is_definition = matches!(statement.command(), Some(Command::Define(_)));
+        Ok(Answer {
+            columns,
+            rows,
+            count,
+            is_write,
+            is_definition,
+            outputs: outputs_of(statement, &self.session.catalog()),
+        })
     }
 }
 
@@ -247,7 +261,8 @@ impl Machine for Runner<'_> {
                 let (relation, row) = row_type(&table_of(name)?, catalog)?;
                 self.check_usage(relation, catalog)?;
                 let ty = lg_query::plan::expr::null(row).field(&name.name)?.ty;
-                Ok(Shape { rules: self.field_rules(relation, &name.name), ..ty.into() })
+                let collation = self.field_collation(relation, &name.name);
+                Ok(Shape { rules: self.field_rules(relation, &name.name), collation, ..ty.into() })
             }
             VariableType::OfRow(name) => {
                 let (relation, row) = row_type(name, catalog)?;
@@ -265,10 +280,13 @@ impl Machine for Runner<'_> {
         self.row_types.altered(relation)
     }
 
+    fn field_collation(&self, relation: Oid, field: &str) -> Option<Collation> {
+        column_of(relation, field, &self.frame.session.catalog())?.collation
+    }
+
     fn field_rules(&self, relation: Oid, field: &str) -> Option<String> {
         let (session, catalog) = (&*self.frame.session, self.frame.session.catalog());
-        let table = catalog.entry(relation)?.table()?;
-        let column = table.visible().find(|(_, own)| own.name == field)?.1;
+        let column = column_of(relation, field, &catalog)?;
         // A cast must name it. The table tests whatever is written to it in any case.
         let domain = column.domain.and_then(|oid| catalog.type_numbered(oid));
         match domain.filter(|own| self.check_usage(own.oid, &catalog).is_ok()) {
@@ -327,6 +345,10 @@ impl Machine for Runner<'_> {
             self.frame.session.undo_block(&block).await
         })
     }
+}
+
+fn column_of<'a>(table: Oid, name: &str, catalog: &'a Catalog) -> Option<&'a Column> {
+    catalog.entry(table)?.table()?.visible().map(|own| own.1).find(|own| own.name == name)
 }
 
 /// As [`Shape::rules`].

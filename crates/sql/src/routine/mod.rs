@@ -82,8 +82,9 @@ impl Default for Bodies {
 fn shape(declared: &Declared, ty: Option<Type>, catalog: &Catalog) -> Shape {
     let domain =
         declared.named().and_then(|oid| catalog.type_numbered(oid)).filter(|own| own.domain().is_some());
+    let collation = domain.and_then(|own| own.domain()?.value.collation);
     let relation = declared.named().filter(|_| matches!(ty, Some(Type::Record(_))));
-    Shape { ty, rules: domain.map(|own| catalog.qualified_sql(&own.name)), relation }
+    Shape { ty, rules: domain.map(|own| catalog.qualified_sql(&own.name)), collation, relation }
 }
 
 impl Executor<'_> {
@@ -109,7 +110,12 @@ impl Executor<'_> {
                 let (ty, value) = routine.is_given(own).then(|| given.next()).flatten().unzip();
                 (shape(&own.ty, ty.or(output), &catalog), value.filter(|_| own.mode.is_input()))
             });
-            self.invoke(routine, arguments.collect(), &returns, None).await
+            let mut arguments = Vec::from_iter(arguments);
+            if let Some((_, Value::Text(name))) = given.next() {
+                let collation = lg_value::Collation::named(&name)?;
+                arguments.iter_mut().for_each(|(shape, _)| shape.collation = collation);
+            }
+            self.invoke(routine, arguments, &returns, None).await
         })
     }
 

@@ -8,7 +8,7 @@ use lg_routine::Formula;
 use lg_syntax::ast;
 use lg_types::{Error, Result};
 use lg_value::typing::Typer;
-use lg_value::{Coercion, Expr, Kind, Type};
+use lg_value::{Coercion, Collation, Expr, Kind, Type};
 
 use super::{Binder, MAX_DEPTH};
 use crate::bind::Clause;
@@ -41,7 +41,13 @@ impl Binder<'_> {
         {
             return None;
         }
-        let body = self.body_of(routine, args, ty)?;
+        let collation = super::collation_of(args);
+        let mut body = self.body_of(routine, args, ty, collation)?;
+        if self.routines.are_stored && collation.is_some() {
+            // Indexes and rows hold what it has always computed.
+            let heeding = std::mem::replace(&mut body, self.body_of(routine, args, ty, None)?);
+            self.typer.has_lost_collation |= heeding.value != body.value;
+        }
         let effect_of = |id| if id == expr::STABLE_ROUTINE { Effect::None } else { self.system.effect(id) };
         let effect = Effect::of(&body.value, &effect_of);
         // A volatile function reads at a snapshot of its own, and no other may write.
@@ -99,7 +105,13 @@ impl Binder<'_> {
     }
 
     /// `None` unless it is bound as its own call would bind it.
-    fn body_of(&mut self, routine: &Routine, args: &[Expr], ty: &Type) -> Option<Body> {
+    fn body_of(
+        &mut self,
+        routine: &Routine,
+        args: &[Expr],
+        ty: &Type,
+        collation: Option<Collation>,
+    ) -> Option<Body> {
         let (formula, is_stored) = (self.formula_of(routine)?, self.routines.are_stored);
         let own_path = routine.traits.settings.get("search_path").and_then(|path| lg_syntax::name_list(path));
         let has_path = own_path.is_some();
@@ -118,6 +130,7 @@ impl Binder<'_> {
             return None;
         }
         (inner.effort, inner.weight, inner.typer.letters) = (self.effort, self.weight, self.typer.letters);
+        inner.typer.collations = vec![collation; args.len()];
         inner.routines.inlining = [&self.routines.inlining[..], &[routine.oid]].concat();
         inner.routines.depth = self.routines.depth + 1;
         inner.routines.work = std::mem::take(&mut self.routines.work);

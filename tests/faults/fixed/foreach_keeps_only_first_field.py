@@ -4,7 +4,8 @@ import os
 import sys
 
 import psycopg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 CONTROL = bool(os.environ.get("CONTROL"))
 V1 = (
@@ -33,7 +34,7 @@ def answer(db, sql):
 
 
 got = []
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.connect(c.url(1), autocommit=True) as db:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.connect(c.url(1), autocommit=True) as db:
     run(db, "CREATE TABLE items (id int PRIMARY KEY, name text)")
     run(db, "INSERT INTO items VALUES (1, 'bolt'), (2, 'nut')")
     run(

@@ -4,7 +4,8 @@ import os
 import sys
 
 import psycopg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 CONTROL = bool(os.environ.get("CONTROL"))
 V1 = "" if CONTROL else ' COLLATE "C"'
@@ -29,7 +30,7 @@ def answer(db, sql):
 
 
 got = []
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.connect(c.url(1), autocommit=True) as db:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.connect(c.url(1), autocommit=True) as db:
     run(db, f"CREATE TABLE tags (id int PRIMARY KEY, code text{V1})")
     run(db, "INSERT INTO tags VALUES (1, 'ÉTAT'), (2, 'état')")
     run(db, "CREATE FUNCTION folded(x text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower(x)'")

@@ -4,7 +4,8 @@ import os
 import sys
 
 import psycopg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 CONTROL = bool(os.environ.get("CONTROL"))
 
@@ -16,7 +17,7 @@ def raised(options):
         return error.sqlstate, error.diag.column_name, error.diag.constraint_name
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16") as c, psycopg.connect(c.url(1), autocommit=True) as db:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.connect(c.url(1), autocommit=True) as db:
     db.execute(f"""CREATE FUNCTION looped() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
         <<search>> LOOP FOR i IN 1..3 LOOP EXIT {"" if CONTROL else "search"}; END LOOP; EXIT; END LOOP;
         RETURN FOUND;

@@ -7,7 +7,8 @@ import os
 import sys
 
 import psycopg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 CONTROL = bool(os.environ.get("CONTROL"))
 
@@ -30,7 +31,7 @@ def outcome(*how):
         return 1 if error.sqlstate == "0A000" else error.sqlstate
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16") as c, psycopg.connect(c.url(1), autocommit=True) as db:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.connect(c.url(1), autocommit=True) as db:
     db.execute(
         "CREATE TABLE orders (id int PRIMARY KEY, customer int); INSERT INTO orders VALUES (1, 5), (2, 7), (3, 8)"
     )
