@@ -1,4 +1,4 @@
-"""Plays a story with its reads and writes inside a function, or its writes inside a trigger. Only 40001 may differ."""
+"""Plays a story with its reads and writes inside a function, or its writes inside a trigger."""
 
 import re
 from dataclasses import replace
@@ -50,7 +50,9 @@ class WrappingStage(Stage):
             for step in story.steps
         ]
         mismatch = super().play(replace(story, steps=tuple(steps)), may_be_overtaken)
-        if mismatch and mismatch.kind[-1] == "ERROR 40001":
+        # A cursor's function has read at once, and as if all keys of its table. So it meets more leases that are lost.
+        has_cursor = any(own.sql.startswith("DECLARE") for step in steps for own in step.statements)
+        if mismatch and mismatch.kind[-1] in ["ERROR 40001"] + ["ERROR 55L01"] * has_cursor:
             self.counts["refused"] += 1
             return None
         return mismatch
