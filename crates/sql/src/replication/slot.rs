@@ -11,6 +11,7 @@ use lg_types::{Error, Key, Mode, PgLsn, Result, SqlState, Timestamp, error};
 use lg_value::Value;
 use lg_wire::pgoutput::CHANGES_LEAD;
 use lg_wire::replication::SnapshotUse;
+use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
@@ -55,11 +56,10 @@ fn check_name(name: &str) -> Result<()> {
 async fn lock(
     txn: &mut lg_txn::Session,
     name: &str,
-    waits: bool,
     on_loss: impl Fn() + Clone + Send + Sync + 'static,
 ) -> Result<()> {
     check_name(name)?;
-    let wait = if waits { Wait::Forever } else { Wait::For(HANDOVER) };
+    let wait = Wait::For(HANDOVER);
     loop {
         match txn
             .advisory_lock(lock_of(name), Mode::Exclusive, LockScope::Session, wait, on_loss.clone())
@@ -76,6 +76,28 @@ async fn lock(
             locked => return locked,
         }
     }
+}
+
+async fn drop_unless(
+    txn: &mut lg_txn::Session,
+    name: &str,
+    waits: bool,
+    is_cancelled: impl Fn() -> bool,
+) -> Result<()> {
+    while let Err(error) = lock(txn, name, || {}).await {
+        if !waits || error.state != SqlState::OBJECT_IN_USE || is_cancelled() {
+            return Err(error);
+        }
+    }
+    let mut dropped = Ok(());
+    if !is_cancelled() {
+        let gateway = txn.gateway().clone();
+        dropped =
+            Slot::update(&gateway, name, |old| old.map(|_| None).ok_or_else(|| Slot::missing(name))).await;
+        // One that stays is of no later slot.
+        let _ = Tail::save(&gateway, name, None).await;
+    }
+    txn.advisory_unlock(lock_of(name), Mode::Exclusive).await.and(dropped)
 }
 
 /// A slot that is being made, by its name and time. It goes again if that fails or is cancelled.
@@ -204,25 +226,20 @@ impl Session {
     pub async fn drop_slot(&mut self, name: &str, waits: bool) -> Result<()> {
         self.check_may_use_slots().await?;
         let (mut apart, name) = (self.node.gateway.session(crate::ADMIN), name.to_owned());
-        lock(&mut apart, &name, waits, || {}).await?;
-        // A cancel must not leave it locked.
-        let dropping = tokio::spawn(async move {
-            let gateway = apart.gateway().clone();
-            let dropped =
-                Slot::update(&gateway, &name, |old| old.map(|_| None).ok_or_else(|| Slot::missing(&name)))
-                    .await;
-            // One that stays is of no later slot.
-            let _ = Tail::save(&gateway, &name, None).await;
-            apart.advisory_unlock(lock_of(&name), Mode::Exclusive).await.and(dropped)
+        let (answer, answered) = oneshot::channel();
+        // A cancel must not leave it locked, even by a grant that is on its way.
+        tokio::spawn(async move {
+            let dropped = drop_unless(&mut apart, &name, waits, || answer.is_closed()).await;
+            let _ = answer.send(dropped);
         });
-        dropping.await.map_err(Error::internal)?
+        answered.await.map_err(Error::internal)?
     }
 
     /// The session ends if it ever loses the lock, as it does when its node is cut off.
     pub async fn lock_slot(&mut self, name: &str) -> Result<()> {
         self.check_may_use_slots().await?;
         let activity = self.activity.clone();
-        lock(&mut self.txn, name, false, move || activity.end(Ending::LostLock)).await
+        lock(&mut self.txn, name, move || activity.end(Ending::LostLock)).await
     }
 
     pub async fn unlock_slot(&mut self, name: &str) -> Result<()> {
