@@ -49,6 +49,11 @@ with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.conn
                 state(other, CREATE)
             with psycopg.connect(c.url(2), autocommit=True) as db:
                 was_cancelled = cancelled(db, sql, delay)
+                # The node clears up just after its answer.
+                end = time.monotonic() + 10
+                while was_cancelled and sql == CREATE and time.monotonic() < end:
+                    if not other.execute("SELECT FROM pg_replication_slots").fetchall():
+                        break
                 if state(other, DROP) == bad and was_cancelled:
                     got.append(what)
                     break
