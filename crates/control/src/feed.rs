@@ -22,6 +22,7 @@ use crate::history::{History, Mark};
 use crate::identity::Identity;
 use crate::lateness::Lateness;
 use crate::pace::PaceMeter;
+use crate::pages::{self, FetchPage, Pages};
 use crate::protocol::{Fetch, Reign, Spread, Update};
 use crate::time::Timekeeper;
 
@@ -123,6 +124,16 @@ impl Feed {
         feed.net.serve::<Fetch>(move |_, Fetch { have }, responder| {
             let this = this.clone();
             tokio::spawn(async move { responder.reply(&this.update_from(have).await) });
+        });
+        let (this, pages) = (feed.clone(), Arc::new(Pages::default()));
+        feed.net.serve(move |from, request: FetchPage, responder| {
+            let (this, pages) = (this.clone(), pages.clone());
+            tokio::spawn(async move {
+                if request.offset == 0 {
+                    pages.begin(from, &request, this.update_from(request.have).await);
+                }
+                responder.reply(&pages.page(from, &request));
+            });
         });
         feed
     }
@@ -319,14 +330,23 @@ impl Feed {
             return;
         }
         let have = Mark::of(&self.map());
-        match timeout(FETCH_TIMEOUT, self.net.call(peer, Lane::Commit, &Fetch { have })).await {
-            Ok(Ok(Update::Deltas(deltas))) => deltas.iter().for_each(|delta| self.offer(delta)),
-            Ok(Ok(Update::Whole(bytes))) => {
+        // No lease waits for a node's first map, and a thousand may ask for theirs at once.
+        let update = if have.version > 0 && self.host.active_version() >= FetchPage::SINCE {
+            pages::fetch(&self.net, peer, have, self.host.random(), FETCH_TIMEOUT).await
+        } else {
+            timeout(FETCH_TIMEOUT, self.net.call(peer, Lane::Commit, &Fetch { have }))
+                .await
+                .ok()
+                .and_then(Result::ok)
+        };
+        match update {
+            Some(Update::Deltas(deltas)) => deltas.iter().for_each(|delta| self.offer(delta)),
+            Some(Update::Whole(bytes)) => {
                 if let Ok(map) = self.host.blocking(move || postcard::from_bytes(&bytes)).await {
                     self.install(&map);
                 }
             }
-            Ok(Err(_)) | Err(_) => {}
+            None => {}
         }
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use lg_mux::Lane;
 use lg_types::cluster::{ClusterMap, Control, ControlUnavailable, Member, NodeInfo, NodePlan, NodeState};
-use lg_types::{ClusterId, list};
+use lg_types::{ClusterId, NodeId, list};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::protocol::{Answer, Joiner, Request, WhichCluster};
@@ -18,11 +18,15 @@ const LOOK_AGAIN: Duration = Duration::from_millis(250);
 const SEED_TIMEOUT: Duration = Duration::from_secs(1);
 /// A refused node stays this long, so that a cold start sees it and counts its disk as lost.
 const LINGER: Duration = Duration::from_secs(2);
-const ASK_AGAIN: Duration = Duration::from_secs(1);
+pub(crate) const ASK_AGAIN: Duration = Duration::from_secs(1);
 /// Longer than any verdict takes. A node that has moved finds its id in use until then.
-const OUTWAIT_OLD_SELF: Duration = Duration::from_secs(15);
+pub(crate) const OUTWAIT_OLD_SELF: Duration = Duration::from_secs(15);
 const AHEAD: &str = "the voters have gone on from an older map than this node has seen. \
     Stop every node, and start them all together to see which disks are wanted";
+
+pub(crate) fn already_up(id: NodeId, address: &str) -> String {
+    format!("node {id} is already up at {address}; give this one an id of its own")
+}
 
 impl Plane {
     pub(crate) async fn enter(&self, prepare: impl Future<Output = Result<(), Exit>>) -> Result<(), Exit> {
@@ -133,9 +137,7 @@ impl Plane {
                 }
                 Ok(Answer::Taken(address)) => {
                     if taken_since.get_or_insert_with(Instant::now).elapsed() > OUTWAIT_OLD_SELF {
-                        return Err(Exit::Failed(format!(
-                            "node {id} is already up at {address}; give this one an id of its own"
-                        )));
+                        return Err(Exit::Failed(already_up(id, &address)));
                     }
                     sleep(ASK_AGAIN).await;
                 }

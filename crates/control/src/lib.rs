@@ -37,6 +37,7 @@ mod ledger;
 mod link;
 mod local;
 mod pace;
+mod pages;
 mod placement;
 mod plane;
 mod planner;

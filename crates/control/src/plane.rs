@@ -295,6 +295,11 @@ impl Plane {
         }
     }
 
+    /// Returns once every owner that answers has looked at its tablets again, or no leader can be found.
+    pub async fn await_new_reports(&self) {
+        let _ = self.survey(Recency::SinceAsked).await;
+    }
+
     pub(crate) async fn survey(&self, recency: Recency) -> Result<Survey, ControlUnavailable> {
         match self.ask(Request::Survey(recency)).await? {
             Answer::Survey(survey) => Ok(survey),

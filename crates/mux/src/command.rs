@@ -33,6 +33,7 @@ pub(crate) enum Command {
     SetCluster(ClusterId),
     SetCredentials(Box<Credentials>),
     SetBarred { node: NodeId, is_barred: bool },
+    FindTwin { address: String, reply: oneshot::Sender<()> },
     Strangers(oneshot::Sender<BTreeMap<NodeId, ClusterId>>),
     SetVersions(Versions),
     Misfits(oneshot::Sender<BTreeMap<NodeId, Misfit>>),

@@ -156,6 +156,10 @@ impl Detours {
         self.state.lock().shunned_until.get(&peer).is_some_and(|until| Instant::now() < *until)
     }
 
+    pub fn dial_as_own(&self, address: String) -> BoxFuture<'static, io::Result<Connecting>> {
+        (self.dialler)(self.id, Some(address), Packets::Full)
+    }
+
     /// Dials directly, and through a relay if the peer's machine does not answer, or the direct way is barred or shunned.
     pub async fn dial(self: Arc<Self>, peer: NodeId) -> io::Result<Socket> {
         if self.is_shunned(peer)

@@ -204,6 +204,13 @@ impl Net {
         self.send(Command::SetBarred { node, is_barred });
     }
 
+    /// Whether another process answers at `address` under this node's id, and for its cluster. That one is not disturbed.
+    pub async fn has_twin_at(&self, address: String) -> bool {
+        let (reply, found) = oneshot::channel();
+        self.send(Command::FindTwin { address, reply });
+        found.await.is_ok()
+    }
+
     /// The nodes at whose address another cluster answered last.
     pub async fn strangers(&self) -> BTreeMap<NodeId, ClusterId> {
         let (sender, receiver) = oneshot::channel();

@@ -237,6 +237,7 @@ impl Node {
             Command::SetCluster(cluster) => self.set_cluster(cluster),
             Command::SetCredentials(credentials) => self.set_credentials(*credentials),
             Command::SetBarred { node, is_barred } => self.set_barred(node, is_barred),
+            Command::FindTwin { address, reply } => self.find_twin(address, reply),
             Command::Strangers(reply) => drop(reply.send(self.strangers.clone())),
             Command::SetVersions(versions) => self.set_versions(versions),
             Command::Misfits(reply) => drop(reply.send(self.misfits.clone())),

@@ -103,12 +103,16 @@ impl Voter {
         fatal: watch::Sender<Option<Exit>>,
     ) -> io::Result<Arc<Voter>> {
         let copy = MapCopy::open(host.clone(), net.clone(), feed.clone(), disk.clone(), saved);
+        let has_relocated = relocation::has_relocated(host.node, config, &copy.latest());
+        if !has_relocated {
+            relocation::outwait_old_self(&net, config, &copy.latest()).await?;
+        }
         let journal = Journal::open(disk, fatal).await?;
         let (seen, copied) = (journal.read(|saved| saved.seen), Mark::of(&copy.latest()));
         feed.recall(if copied.version > seen.version { copied } else { seen });
         let machine = Machine::open(host.clone(), journal.clone(), feed.clone())?;
         let voter = Arc::new(Voter {
-            has_relocated: relocation::has_relocated(host.node, config, &copy.latest()),
+            has_relocated,
             host,
             net,
             feed,

@@ -1,5 +1,6 @@
 //! Renewals for a moving tablet wait for a refresh and for the map, so neither may wait for a disk or for bulk.
 
+use futures::future::try_join_all;
 use lg_mux::{Call, Lane};
 use lg_types::cluster::{Command, Control};
 use lg_types::{NodeId, TableId};
@@ -36,6 +37,25 @@ async fn a_change_of_the_map_passes_large_writes() {
     cluster.plane(leader).propose(CREATE).await.unwrap();
     sleep(ms(3)).await;
     assert!(plane.map().tables.contains_key(&TableId(77)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_missed_changes_gets_them_past_large_replies() {
+    // The most are too many to be kept as deltas.
+    for tables in [1, 1000, 5000] {
+        let cluster = Cluster::start(8).await;
+        let (leader, plane) = (cluster.plane(cluster.leader().await), cluster.plane(8));
+        cluster.network.partition(&ids(&[8]), &ids(&[1, 2, 3, 4, 5, 6, 7]));
+        let create =
+            |table: u64| leader.propose(Command::CreateTable { table: TableId(77 + table), seen: u64::MAX });
+        try_join_all((0..tables).map(create)).await.unwrap();
+        cluster.network.heal();
+        for node in 1..8 {
+            cluster.nets[&node].call_then(NodeId(8), Lane::Commit, &Bulk(vec![0; 64 << 20]), drop);
+        }
+        let (mut maps, version) = (plane.watch(), leader.map().version);
+        timeout(ms(1000), maps.wait_for(|map| map.version >= version)).await.unwrap().unwrap();
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -12,7 +12,7 @@ use std::time::Duration;
 use lg_types::release::{Misfit, Versions};
 use lg_types::{ClusterId, NodeId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -21,13 +21,15 @@ use crate::connection::Connection;
 use crate::frame::{Hello, Violation};
 use crate::link::Closing;
 use crate::tls::Proof;
-use crate::wire::{Connecting, HANDSHAKE_TIMEOUT, Packets, Socket};
+use crate::wire::{CONNECT_TIMEOUT, Connecting, HANDSHAKE_TIMEOUT, Packets, Socket};
 use crate::{Credentials, NetError, PeerChange};
 
 /// The pause after a failed dial. Callers that retry at once are slowed to this pace.
 const REDIAL_PAUSE: Duration = Duration::from_millis(25);
 /// A declined dial with small packets adds its greeting's round trip to that pause, up to this.
 const LONGEST_LAG: Duration = Duration::from_millis(250);
+/// A machine answers within a round trip, however busy its node is. A node that replaces a lost one waits this out.
+const TWIN_PATIENCE: Duration = Duration::from_millis(250);
 
 pub(super) enum Phase {
     Dialling {
@@ -86,6 +88,25 @@ impl Node {
             let _ = events.send(Event::Dialled { peer, dial, socket });
         });
         Phase::Dialling { dial, _task: AbortOnDropHandle::new(task) }
+    }
+
+    /// Tells `found` if there is one. Every node declines a greeting that is from and to the same id, with its own.
+    pub(super) fn find_twin(&self, address: String, found: oneshot::Sender<()>) {
+        let (dialled, greeting) = (self.detours.dial_as_own(address), self.hello(self.id, false));
+        let Node { id, boot, cluster, .. } = *self;
+        tokio::spawn(timeout(CONNECT_TIMEOUT, async move {
+            let (mut socket, mut answer) =
+                (timeout(TWIN_PATIENCE, dialled).await??.await?, [0; Hello::BYTES]);
+            socket.stream.write_all(&greeting).await?;
+            socket.stream.flush().await?;
+            socket.stream.read_exact(&mut answer).await?;
+            if Hello::decode(&answer)
+                .is_ok_and(|other| (other.from, other.cluster) == (id, cluster) && other.boot != boot)
+            {
+                let _ = found.send(());
+            }
+            io::Result::Ok(())
+        }));
     }
 
     pub(super) fn event(&mut self, event: Event) {
