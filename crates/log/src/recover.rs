@@ -1,5 +1,6 @@
 //! Seals a log's stores and gathers their shards, all at once, until the answers decide its end.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +25,8 @@ const REPORT_EVERY: Duration = Duration::from_millis(500);
 /// A long log on a slow link is no delay while pages come this often. Another owner would only start again.
 const FLOWING: Duration = Duration::from_secs(2);
 const FLOWING_ROUND_TRIPS: u32 = 20;
+/// So much from a store that has yet to answer is taken for part of its page, which may take longer than that.
+const FLOWING_BYTES: u64 = 4 << 10;
 
 pub(crate) struct Recovery<'a> {
     pub host: &'a Host,
@@ -40,7 +43,7 @@ impl Recovery<'_> {
         let fetch = |(seat, &member)| async move { (seat, self.fetch(member, last_page).await) };
         let mut fetches: FuturesUnordered<_> = self.log.members.iter().enumerate().map(fetch).collect();
         let mut holdings = vec![None; self.log.members.len()];
-        let mut report_at = Instant::now() + REPORT_EVERY;
+        let (mut report_at, mut received) = (Instant::now() + REPORT_EVERY, BTreeMap::new());
         loop {
             let is_report_due = tokio::select! {
                 biased;
@@ -90,6 +93,11 @@ impl Recovery<'_> {
                     }
                     report_at = Instant::now() + REPORT_EVERY;
                     tracing::debug!(tablet = %self.id.tablet, epoch = %self.id.epoch, "{delay}");
+                    if let Delay::Awaiting(stores) = &delay
+                        && self.has_received_more(stores, &mut received).await
+                    {
+                        *last_page.lock() = Some(Instant::now());
+                    }
                     let is_flowing = last_page.lock().is_some_and(|at| at.elapsed() < flowing);
                     delayed(if is_flowing && matches!(delay, Delay::Awaiting(_)) {
                         Delay::Reading
@@ -100,6 +108,20 @@ impl Recovery<'_> {
                 Err(_) => {}
             }
         }
+    }
+
+    /// Whether one of `stores` has sent [`FLOWING_BYTES`] more than `known` says, which it then updates.
+    async fn has_received_more(&self, stores: &[NodeId], known: &mut BTreeMap<NodeId, u64>) -> bool {
+        let mut has_more = false;
+        for link in self.net.links().await.into_iter().filter(|link| stores.contains(&link.peer)) {
+            let bytes = link.lanes[Lane::Commit as usize].bytes_received;
+            let known = known.entry(link.peer).or_insert(bytes);
+            // A new link counts from zero.
+            if bytes.abs_diff(*known) >= FLOWING_BYTES {
+                (*known, has_more) = (bytes, true);
+            }
+        }
+        has_more
     }
 
     /// Ends the log before the first doubtful payload that any store calls stale. All but one of the six that saved its fence
