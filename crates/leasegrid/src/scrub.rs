@@ -44,7 +44,15 @@ pub async fn ask_all(node: &Node, id: u64) -> BTreeMap<u16, Answer> {
     let mut members: Vec<_> = node.plane.map().nodes.values().map(|node| (node.id, node.state)).collect();
     members.retain(|(_, state)| *state != NodeState::Removed);
     let answers = futures::stream::iter(members).map(ask).buffer_unordered(ASKED_AT_ONCE);
-    answers.map(|(store, answer)| (store.0, answer)).collect().await
+    let answers: BTreeMap<_, _> = answers.map(|(store, answer)| (store.0, answer)).collect().await;
+    if answers
+        .values()
+        .any(|answer| matches!(answer, Answer::Progress(own) if own.is_done && own.damaged > 0))
+    {
+        // `status` goes by owners' last reports, which may be from before they heard of it.
+        node.plane.await_new_reports().await;
+    }
+    answers
 }
 
 pub fn scrub(at: &ClusterDir) -> Result<ExitCode> {

@@ -6,6 +6,7 @@
 mod read;
 mod write;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -220,6 +221,20 @@ impl Rows {
             history.forget_until(at, cutoff);
             self.advance(next);
         }
+    }
+
+    pub fn has_stored_changes(&self) -> bool {
+        self.history().is_some_and(|history| !history.pieces.is_empty())
+    }
+
+    /// The size of the segments that it keeps only for their changes.
+    pub fn bytes_of_changes(&self) -> u64 {
+        let Some(history) = self.history() else { return 0 };
+        let of_rows = self.current().manifest.runs.iter().flat_map(|run| &run.0);
+        let of_rows = BTreeSet::from_iter(of_rows.map(|segment| segment.id));
+        let own =
+            history.pieces.iter().flat_map(|piece| &piece.run.0).filter(|own| !of_rows.contains(&own.id));
+        own.flat_map(|segment| segment.files.iter()).map(|file| file.bytes as u64).sum()
     }
 
     /// Gives up the changes that take room on disks. Returns whether the manifest changed.

@@ -10,8 +10,8 @@ use lg_segment::{
     Aim, Batch, Builder, Destinations, Encoded, Entry, Filter, Fingerprint, Layer, Segment, SegmentId,
 };
 use lg_types::cluster::ClusterMap;
-use lg_types::{Error, KeyRange, NodeId, Result, Span, TableId, Timestamp};
-use lg_value::Layout;
+use lg_types::{Error, Key, KeyRange, NodeId, Result, Span, TableId, Timestamp};
+use lg_value::{Layout, Row};
 use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -349,6 +349,9 @@ impl Flush {
             .blurred();
         // In the first run, a deletion has nothing to hide.
         let is_first = self.runs.is_empty() && after.is_none();
+        let size =
+            |(key, _, row): &(Key, _, Option<Row>)| key.len() + row.as_ref().map_or(0, |row| row.0.len());
+        out.size_for_flush(versions.iter().map(size).sum());
         let entries = versions.into_iter().map(|(key, _, row)| (key, row));
         out.push_entries(&self.layout, entries.filter(|(_, row)| row.is_some() || !is_first).collect())
             .await?;
@@ -453,6 +456,7 @@ pub(crate) struct Output<'a> {
     /// Writers wait for loads and flushes, so by default their segments go before queries.
     pub lane: Lane,
     pub aim: Aim,
+    pub segment_bytes: usize,
     table: TableId,
     sent: &'a Destinations,
     ids: &'a Ids,
@@ -470,6 +474,7 @@ impl<'a> Output<'a> {
             is_busy: true,
             lane: Lane::Commit,
             aim: Aim::Durable,
+            segment_bytes: storage.config.segment_bytes,
             table,
             sent,
             ids,
@@ -478,6 +483,12 @@ impl<'a> Output<'a> {
             filters,
             change_stores,
         }
+    }
+
+    /// Call before writing so many `bytes` of memtables.
+    pub fn size_for_flush(&mut self, bytes: usize) {
+        let config = &self.storage.config;
+        self.segment_bytes = config.segment_bytes.max(bytes / config.flush_segments);
     }
 
     pub async fn push_entries(&mut self, layout: &Layout, entries: Vec<Entry>) -> Result<()> {
@@ -503,7 +514,7 @@ impl<'a> Output<'a> {
         let mut pushed = 0;
         while pushed < batch.len() {
             let builder = self.builder.get_or_insert_with(|| {
-                Builder::new(layout, self.storage.config.segment_bytes, self.is_busy)
+                Builder::new(layout, self.segment_bytes, self.is_busy)
                     .with_codebooks(&self.storage.codebooks, self.table)
             });
             pushed = builder.push(batch, pushed);

@@ -30,6 +30,8 @@ pub struct Config {
     pub memtable_bytes: u64,
     /// The values in a full segment, before encoding. A scan works on a quarter of one at a time.
     pub segment_bytes: usize,
+    /// Writers may be waiting for a flush, and each segment costs it many syncs. So it makes larger ones sooner than more.
+    pub flush_segments: usize,
     /// How many tasks of loads run at once. Each writes one segment at a time, and waits for its six stores.
     pub load_tasks: usize,
     /// After this long without a write, a tablet compacts even for a small gain.
@@ -55,6 +57,7 @@ impl Default for Config {
             filter_cache_bytes: 256 << 20,
             memtable_bytes: 1 << 30,
             segment_bytes: 32 << 20,
+            flush_segments: 128,
             load_tasks: crate::load::TASKS_A_NODE,
             tidy_after: Duration::from_secs(10),
             rebuild_after: Duration::from_secs(20),
@@ -74,6 +77,7 @@ impl Config {
         Config {
             row_cache_bytes: 32 << 10,
             segment_bytes: 4 << 10,
+            flush_segments: usize::MAX,
             tidy_after: 2 * second,
             rebuild_after: 4 * second,
             rebuild_zone_after: 60 * second,
@@ -165,6 +169,11 @@ impl Storage {
     /// Whether six stores, of `group` or not, would take new rows.
     pub async fn has_room(&self, group: &[NodeId]) -> bool {
         self.segments.has_room(group).await
+    }
+
+    /// Whether it is known that no new segment would find room.
+    pub async fn is_full(&self, group: &[NodeId]) -> bool {
+        self.segments.is_full(group).await
     }
 
     /// The tables that this node's own store has shards of.

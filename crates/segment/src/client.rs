@@ -79,6 +79,7 @@ impl Segments {
             control: control.clone(),
             config: config.clone(),
             untold: Default::default(),
+            is_telling: Default::default(),
         };
         let mut tasks = JoinSet::new();
         tasks.spawn(async move {

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -40,6 +41,8 @@ pub(crate) struct Upkeep {
     pub config: Config,
     /// The owners that have yet to hear of a change in what is damaged.
     pub untold: watch::Sender<BTreeSet<NodeId>>,
+    /// Some have left `untold`, and have yet to answer.
+    pub is_telling: AtomicBool,
 }
 
 impl Upkeep {
@@ -70,7 +73,10 @@ impl Upkeep {
                 old_copies =
                     &damaged.iter().map(|file| file.shard).collect::<BTreeSet<_>>() - &(&needed | &undecided);
             }
-            responder.reply(&scrubber.request(id, &old_copies));
+            let mut progress = scrubber.request(id, &old_copies);
+            // Until owners know of the damage, `status` would call their tablets healthy.
+            progress.is_done &= self.untold.borrow().is_empty() && !self.is_telling.load(Relaxed);
+            responder.reply(&progress);
         }
     }
 
@@ -134,7 +140,9 @@ impl Upkeep {
                     self.untold.send_modify(|untold| _ = untold.insert(owner));
                 }
             };
+            self.is_telling.store(true, Relaxed);
             futures::future::join_all(self.untold.send_replace(BTreeSet::new()).into_iter().map(tell)).await;
+            self.is_telling.store(false, Relaxed);
         }
     }
 

@@ -59,13 +59,26 @@ enum Source {
 impl Segments {
     /// Whether six stores would take a new segment. Those of `group` are asked first.
     pub async fn has_room(&self, group: &[NodeId]) -> bool {
+        self.ask_for_room(group, false).await
+    }
+
+    /// Whether so many say that they would not, that six cannot be found. Silence is no sign of that.
+    pub async fn is_full(&self, group: &[NodeId]) -> bool {
+        let map = self.control.map();
+        map.nodes.values().filter(|node| map.takes_shards(node)).count() >= SHARDS
+            && !self.ask_for_room(group, true).await
+    }
+
+    async fn ask_for_room(&self, group: &[NodeId], if_silent: bool) -> bool {
         let map = self.control.map();
         let mut stores: Vec<_> =
             map.nodes.values().filter(|node| map.takes_shards(node)).map(|node| node.id).collect();
         stores.sort_by_key(|store| !group.contains(store));
         let ask = |store| timeout(ROOM_PATIENCE, self.net.call(store, Lane::Commit, &HasRoom));
         let answers = futures::stream::iter(stores).map(ask).buffer_unordered(ASKED_AT_ONCE);
-        answers.filter(|answer| ready(matches!(answer, Ok(Ok(true))))).take(SHARDS).count().await == SHARDS
+        let with_room =
+            answers.filter(|answer| ready(if let Ok(Ok(has_room)) = answer { *has_room } else { if_silent }));
+        with_room.take(SHARDS).count().await == SHARDS
     }
 
     /// Returns once all six shards are durable. `id` must already count as in use.

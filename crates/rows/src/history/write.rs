@@ -97,6 +97,7 @@ impl Storage {
         if let Some(runs) = runs {
             self.find_earlier_rows(runs, &mut changes).await?;
         }
+        out.size_for_flush(changes.iter().map(RowChange::bytes).sum());
         out.write_changes(&in_order(changes), range).await
     }
 }
@@ -105,8 +106,7 @@ impl Output<'_> {
     async fn write_changes(&mut self, mut changes: &[RowChange], range: &KeyRange) -> Result<Vec<Piece>> {
         let mut pieces = Vec::new();
         while !changes.is_empty() {
-            let (mut builder, mut count) =
-                (Builder::new(&LAYOUT, self.storage.config.segment_bytes, false), 0);
+            let (mut builder, mut count) = (Builder::new(&LAYOUT, self.segment_bytes, false), 0);
             while count < changes.len() && !builder.is_full() {
                 count += builder.push(&batch_of(&changes[count..]), 0);
             }
