@@ -30,8 +30,9 @@ impl Editor<'_> {
             | Define::CreateComposite { name, .. }
             | Define::CreateEnum { name, .. } => self.catalog.search.makes_temporary(&name.qualifier),
             Define::CreateRoutine(create) => self.catalog.search.makes_temporary(&create.name.qualifier),
-            Define::DropRoutines { names, .. } => {
-                self.are_temporary(names.iter().filter_map(|name| Some(self.routine(name).ok()?.name.schema)))
+            Define::DropRoutines { names, .. } => self.are_temporary_routines(names),
+            Define::AlterRoutine { name, .. } | Define::Comment { on: Commented::Routine(name), .. } => {
+                self.are_temporary_routines(from_ref(name))
             }
             Define::CreateDomain(domain) => self.catalog.search.makes_temporary(&domain.name.qualifier),
             Define::AlterSequence { name, .. }
@@ -54,8 +55,16 @@ impl Editor<'_> {
     }
 
     pub(super) fn is_private_grant(&self, admin: &Admin) -> bool {
-        matches!(admin, Admin::Grant(Grant { on: GrantOn::Relations(_, names, _), .. })
-            if names.iter().all(|name| self.are_temporary_relations(from_ref(name))))
+        let Admin::Grant(Grant { on, .. }) = admin else { return false };
+        match on {
+            GrantOn::Relations(_, names, _) => names.chunks(1).all(|name| self.are_temporary_relations(name)),
+            GrantOn::Routines(names) => names.chunks(1).all(|name| self.are_temporary_routines(name)),
+            _ => false,
+        }
+    }
+
+    fn are_temporary_routines(&self, names: &[ast::RoutineName]) -> bool {
+        self.are_temporary(names.iter().filter_map(|name| Some(self.routine(name).ok()?.name.schema)))
     }
 
     fn are_temporary_relations(&self, names: &[Name]) -> bool {

@@ -6,7 +6,8 @@ import os
 import sys
 
 import psycopg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -42,5 +43,5 @@ def main(c):
     return verdict(["ok"] * 3, got, got == ["ok"] * 3)
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     sys.exit(main(c))
