@@ -6,5 +6,5 @@
 - **Fix:** before a block's first answer, its node asks every owner for the time once more, which takes each past the snapshot (`Session::fix_snapshot`).
 - **Not chosen:** skipping that round where the clocks seem close. No node can tell how far another lags.
 - **Cost:** the requests and rounds of a second snapshot, once for each REPEATABLE READ block. Lone statements pay nothing.
-- **Left:** a cursor at READ COMMITTED has only the manual's limit on skew, and so has a node that gets its first tablet just then.
+- **Fixed later:** [cursors](cursor_shows_second_commit_without_first.md), and [a node that gets its first tablet just then](snapshot_shows_later_commit_after_takeover.md).
 - **Test:** `tests/faults/fixed/snapshot_shows_later_commit.py`.

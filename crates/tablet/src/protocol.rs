@@ -171,6 +171,7 @@ ops! {
     0x436 BarReaders => (),
     0x437 AreReadersBarred => Option<Bar>,
     0x438 NoteTableLock => (),
+    0x43c IsTableLocked => bool,
     0x48a GiveUp => (),
     0x4b0 KeyWrites => Vec<KeyNews>,
     0x4b1 Claimants => Vec<Vec<Obstacle>>,
@@ -360,6 +361,7 @@ pub struct Locked {
     pub token: Token,
     /// Positions in `spans`.
     pub skipped: Vec<u32>,
+    /// If all were skipped, it has a `rest` only if a claim on the whole tablet was in the way. See [`IsTableLocked`].
     pub page: Page,
     /// No change of a row's key has become visible in this tablet since then, and no row that it brings has taken
     /// the place of one that was deleted since.
@@ -426,6 +428,19 @@ pub struct Drain {
 /// The [`Lock`] that follows a [`Drain`], with a short wait. `None` if that was too short, and it has only its place.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LockBriefly(pub Lock);
+
+/// Asks a table's first tablet whether a lock on the table, held or awaited, has been in the way of `mode` after `since`.
+/// A lease on all of its rows is no such lock.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsTableLocked {
+    pub txn: TxnId,
+    pub mode: Mode,
+    pub since: Timestamp,
+}
+
+impl IsTableLocked {
+    pub const SINCE: lg_types::release::Version = 7;
+}
 
 /// Tells a table's first tablet that this transaction's lock is `ACCESS EXCLUSIVE`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

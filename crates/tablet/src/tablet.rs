@@ -109,6 +109,8 @@ pub struct Tablet {
     pub has_seen_table_lock: bool,
     /// The transactions whose end is that of a table lock. It is not logged, so a new owner counts all that may be.
     pub table_lockers: Vec<Holder>,
+    /// Those that have lined up here to lock the table, and when the last such one ended.
+    pub table_claimants: (Vec<Holder>, Timestamp),
     /// The change of definition that has sent a [`Drain`](crate::protocol::Drain), and when that ends at the latest.
     pub closed_by: Option<(Holder, Instant)>,
     /// The change of definition that this owner last granted. After a move, its end starts no new terms.
@@ -147,7 +149,7 @@ impl Tablet {
                 || from.ledger.prepared.values().any(|open| open.txn == txn && !open.loads.is_empty())
         };
         let may_lock_table = |&(holder, _, _): &_| match holder {
-            Holder::Txn(txn) if locks.claim_on(holder, &whole, Mode::Shared).is_some() => {
+            Holder::Txn(txn) if locks.keeps_rows(holder, &whole) => {
                 // What a load holds in that mode is only its gaps.
                 !is_loader(txn)
                     || locks.grants(holder).any(|own| own.mode != Mode::Exclusive && own.span.covers(&whole))
@@ -168,6 +170,7 @@ impl Tablet {
             key_writes: history.key_writes.into(),
             table_unlocked: table_unlocked.min(host.clock.now()),
             has_seen_table_lock,
+            table_claimants: (Vec::clone(&table_lockers), Timestamp::MIN),
             table_lockers,
             closed_by: None,
             redefiner: None,
@@ -492,6 +495,9 @@ impl Tablet {
         self.refills.end(holder, || self.host.clock.now());
         if self.table_lockers.extract_if(.., |other| *other == holder).count() > 0 {
             self.note_table_unlocked();
+        }
+        if self.table_claimants.0.extract_if(.., |other| *other == holder).count() > 0 {
+            self.table_claimants.1 = self.host.clock.now();
         }
         if self.loaders.extract_if(.., |other| *other == holder).count() > 0 {
             self.note_if_key_load(holder);

@@ -251,8 +251,8 @@ impl Session {
         wait: Wait,
         in_order: bool,
     ) -> Result<Vec<Grants<'a>>> {
-        let (gateway, asker, holder) = (&self.gateway, self.asker(), self.txn.holder(&self.gateway));
-        let deadline = Deadline::start(wait);
+        let (asker, (this, holder)) = (self.asker(), self.with_holder());
+        let (gateway, deadline) = (&this.gateway, Deadline::start(wait));
         let asks = round.iter().zip(wanted).map(|(claims, Wanted { table, spans, window })| async move {
             let lock = |leg: &Leg<Span>| {
                 holder.visit(&leg.tablet);
@@ -266,7 +266,8 @@ impl Session {
                 _ => gateway.each(route, spans, lock).await,
             }
         });
-        holder.wait(asker, deadline, pin!(try_join_all(asks))).await?
+        let asks = pin!(try_join_all(asks));
+        holder.wait(asker, deadline, pin!(this.unless_doomed(asks))).await?
     }
 }
 

@@ -115,15 +115,31 @@ impl Session {
         mode: Mode,
         count: usize,
     ) -> Result<Vec<bool>> {
-        let Candidates { table, rows, look_ahead, .. } = candidates;
-        let Some((first, _)) = rows.first() else { return Ok(Vec::new()) };
+        loop {
+            let began = self.gateway.host.clock.now();
+            let (tried, is_shut_out) = self.try_first(&candidates, mode, count).await?;
+            if !is_shut_out || !Box::pin(self.outwait_table_lock(candidates.table, mode, began)).await? {
+                return Ok(tried);
+            }
+        }
+    }
+
+    /// Also returns whether it [may have met](Session::may_have_met_table_lock) a lock on the table.
+    async fn try_first(
+        &mut self,
+        candidates: &Candidates<'_>,
+        mode: Mode,
+        count: usize,
+    ) -> Result<(Vec<bool>, bool)> {
+        let Candidates { table, rows, look_ahead, .. } = *candidates;
+        let Some((first, _)) = rows.first() else { return Ok(Default::default()) };
         let _place = self.admit(table, Some(first)).await?;
         let table = self.as_saved(table)?;
         rows.iter().take(count).try_for_each(|(key, _)| self.txn.grow(key.len()))?;
         let passes_table_locks = self.passes_table_locks(table.id, Wait::Skip);
         let (gateway, asker, holder) = (&*self.gateway, self.asker(), self.txn.holder(&self.gateway));
         let (route, txn) = (Route::reading(table), holder.id);
-        let round = Round { gateway, route, candidates: &candidates, txn, mode, count, passes_table_locks };
+        let round = Round { gateway, route, candidates, txn, mode, count, passes_table_locks };
         let reach = round.reach();
         let sifts = look_ahead && gateway.host.active_version() >= Sift::SINCE;
         let asked = try_join(
@@ -136,21 +152,23 @@ impl Session {
         );
         let (grants, sifted) = holder.wait(asker, Deadline::start(Wait::Skip), pin!(asked)).await??;
         let (mut tried, mut in_time) = (vec![None; rows.len()], Ok(()));
-        for (places, grant) in grants.into_iter().flatten() {
+        for (places, grant) in grants.iter().flatten() {
             if places.iter().any(|(_, is_taken)| *is_taken) {
-                in_time = in_time.and(self.note_grant(table, &grant));
+                in_time = in_time.and(self.note_grant(table, grant));
             }
-            for (place, is_taken) in places {
+            for &(place, is_taken) in places {
                 tried[place] = Some(is_taken);
                 if is_taken {
-                    self.keep_grant(table, &rows[place].0, mode, &grant);
+                    self.keep_grant(table, &rows[place].0, mode, grant);
                 }
             }
         }
         if tried.iter().filter(|own| **own == Some(true)).count() < count {
             sifted.into_iter().flatten().for_each(|place| tried[place] = Some(false));
         }
-        in_time.map(|()| tried.into_iter().map_while(|own| own).collect())
+        let is_shut_out =
+            self.may_have_met_table_lock(table, grants.iter().flatten().map(|(_, grant)| grant));
+        in_time.map(|()| (tried.into_iter().map_while(|own| own).collect(), is_shut_out))
     }
 
     fn keep_grant(&mut self, table: Table, key: &Key, mode: Mode, grant: &Locked) {

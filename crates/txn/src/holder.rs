@@ -17,6 +17,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
 use crate::deadline::{Deadline, Overdue};
+use crate::doom::Doubts;
 use crate::explicit::NO_ROWS;
 use crate::few::FewMap;
 use crate::gateway::TICK;
@@ -54,6 +55,7 @@ pub(crate) struct Holding {
     /// It has had a [`Mode::DefinitionChange`], for which the holders of explicit leases may be waiting.
     pub redefines: bool,
     renewed: Instant,
+    pub doubts: Doubts,
     has_failed: bool,
     /// Its client may have been told how it has ended.
     is_decided: bool,
@@ -127,6 +129,7 @@ impl Holder {
             loses_deadlocks: false,
             redefines: false,
             renewed: Instant::now(),
+            doubts: Doubts::default(),
             has_failed: false,
             is_decided: false,
             is_overdue: false,
@@ -406,17 +409,24 @@ impl Gateway {
 
     /// One message to each owner renews all that this gateway holds there.
     pub(crate) fn keep_holders_alive(&self) {
-        let now = Instant::now();
+        let (now, map, mut doubting) = (Instant::now(), self.control.map(), Vec::new());
         let mut due = BTreeMap::<TabletId, (Arc<TabletInfo>, Vec<TxnId>)>::new();
         self.holders.for_each(|txn, holding| {
             if now - holding.renewed >= 2 * TICK {
+                holding.doubts.lapses += u64::from(now - holding.renewed > TRANSACTION_TERM / 2);
                 holding.renewed = now;
+                let epochs = holding.tablets.values().flat_map(|known| {
+                    let now = map.tablets_in(known.table, &known.range);
+                    now.filter(|own| (own.id, own.epoch) != (known.id, known.epoch))
+                        .map(|own| own.id.0 ^ own.epoch.0)
+                });
+                doubting.extend(holding.doubts.raise(epochs.fold(0, u64::wrapping_add)));
                 for (&id, tablet) in holding.tablets.iter() {
                     due.entry(id).or_insert_with(|| (tablet.clone(), Vec::new())).1.push(txn);
                 }
             }
         });
-        let map = self.control.map();
+        doubting.into_iter().for_each(Waker::wake);
         let renewals = due.values().flat_map(|(known, txns)| {
             map.tablets_in(known.table, &known.range).map(|tablet| (tablet, KeepAlive { txns: txns.clone() }))
         });

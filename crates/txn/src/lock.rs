@@ -275,15 +275,35 @@ impl Session {
             let grants = Box::pin(self.turns(table, spans, locking.mode, locking.wait).take_all()).await?;
             return self.record_all(table, grants, locking, progress);
         }
+        loop {
+            let began = self.gateway.host.clock.now();
+            let grants = self.ask_for_leases(table, spans, locking, began, progress).await?;
+            let waits = locking.wait == Wait::Skip
+                && locking.fetch
+                && grants.iter().all(|(leg, grant)| grant.skipped.len() == leg.items.len())
+                && self.may_have_met_table_lock(table, grants.iter().map(|(_, grant)| grant));
+            if !waits || !Box::pin(self.outwait_table_lock(table, locking.mode, began)).await? {
+                return self.record_all(table, grants, locking, progress);
+            }
+        }
+    }
+
+    async fn ask_for_leases<'a>(
+        &mut self,
+        table: Table,
+        spans: &'a [Span],
+        locking: Locking,
+        began: Timestamp,
+        progress: &mut Progress,
+    ) -> Result<Vec<(Leg<'a, Span>, Grant)>> {
         let wait = if locking.wait == Wait::Forever { self.patience } else { locking.wait };
         let passes_table_locks = self.passes_table_locks(table.id, wait);
-        let (gateway, mut route) = (&self.gateway, Route::reading(table));
+        let (asker, (this, holder)) = (self.asker(), self.with_holder());
+        let (gateway, mut route) = (&this.gateway, Route::reading(table));
         if locking.descending {
             (route.reverse, route.max_items) = (true, 1);
         }
-        let (asker, holder) = (self.asker(), self.txn.holder(gateway));
         let window = Window { max_rows: if locking.fetch { u32::MAX } else { 0 }, reverse: false };
-        let began = gateway.host.clock.now();
         let request = |leg: &Leg<Span>, max_spans: usize, deadline: Deadline| {
             let max_spans = max_spans.min(u32::MAX as usize) as u32;
             let began = if locking.descending {
@@ -310,7 +330,7 @@ impl Session {
         if locking.any_order {
             let deadline = Deadline::start(wait);
             let mut all = Box::pin(gateway.each(route, spans, |leg| request(leg, usize::MAX, deadline)));
-            grants = holder.wait(asker, deadline, all.as_mut()).await??;
+            grants = holder.wait(asker, deadline, pin!(this.unless_doomed(all.as_mut()))).await??;
         } else {
             let (mut rest, mut left) = (Some(KeyRange::default()), locking.max_spans);
             while let Some(within) = rest.take_if(|_| left > 0) {
@@ -323,6 +343,7 @@ impl Session {
                         }))),
                     None => Either::Right(gateway.step(route, spans, &within, lock)),
                 });
+                let step = pin!(this.unless_doomed(step));
                 let Some((leg, grant)) = holder.wait(asker.clone(), deadline, step).await?? else { break };
                 left = left.saturating_sub(leg.items.len() - grant.skipped.len());
                 rest = leg.rest(&within, route.reverse).filter(|rest| !reaching(spans, rest).is_empty());
@@ -332,7 +353,7 @@ impl Session {
                 progress.locked.skipped.extend(spans.iter().filter_map(|span| span.clip(&rest)));
             }
         }
-        self.record_all(table, grants, locking, progress)
+        Ok(grants)
     }
 
     pub(crate) fn record_all(

@@ -19,7 +19,7 @@ macro_rules! methods {
 const SHOW_NO_ROWS: &[u16] = methods!(
     Vouch Unlock GiveBack GiveUp AwaitTurn Drain LockBriefly Claimants AreReadersBarred Commit Prepare Decide
     Acquire Use Renew RenewAll RenewSoon AreLive FindLeases Release ReleaseLocal LockNamed
-    Now NodeNow Count CountOnce Watch
+    Now NodeNow Count CountOnce Watch IsTableLocked
 );
 
 /// Outside of such a scope, anything may have been learnt.

@@ -160,7 +160,7 @@ impl Session {
         let _place = self.admit_within(table, Some(key), &mut wait).await?;
         self.txn.grow(key.len())?;
         let passes_table_locks = self.passes_table_locks(table.id, wait);
-        let (asker, holder, deadline) = (self.asker(), self.txn.holder(&self.gateway), Deadline::start(wait));
+        let (asker, (this, holder), deadline) = (self.asker(), self.with_holder(), Deadline::start(wait));
         let lock = |tablet: &_| {
             holder.visit(tablet);
             Lock {
@@ -170,7 +170,10 @@ impl Session {
             }
         };
         let route = Route::reading(table);
-        let (_, grant) = holder.wait(asker, deadline, pin!(self.gateway.ask(route, key, lock))).await??;
+        let (_, grant) = {
+            let asked = pin!(this.gateway.ask(route, key, lock));
+            holder.wait(asker, deadline, pin!(this.unless_doomed(asked))).await??
+        };
         self.accept_key(table, key, mode, grant)
     }
 

@@ -6,8 +6,9 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join;
 use lg_tablet::protocol::Keep;
-use lg_types::cluster::ClusterMap;
+use lg_types::cluster::{ClusterMap, Command};
 use lg_types::{Error, KeyRange, Result, TableId, Timestamp, error};
 use tokio::time::timeout;
 
@@ -105,18 +106,23 @@ impl Gateway {
         }))
     }
 
-    /// Asks each tablet of `ranges` for the time, or each owner if that takes fewer messages.
     pub(crate) async fn snapshot_of(self: &Arc<Self>, ranges: Ranges) -> Result<Snapshot> {
+        self.pass_clocks_in(&ranges).await?;
+        Ok(self.take_snapshot(Scope(Some(ranges.into())), None))
+    }
+
+    /// Trades times with each tablet of `ranges`, or with each owner if that takes fewer messages.
+    async fn pass_clocks_in(self: &Arc<Self>, ranges: &Ranges) -> Result<()> {
         let map = self.control.map();
         let is_wide = ranges
             .iter()
             .flat_map(|(table, range)| map.tablets_in(*table, range))
             .nth(map.nodes.len())
             .is_some();
-        if !(is_wide && self.hear_owners(&map, &ranges).await) {
-            self.time_in(&ranges).await?;
+        if !(is_wide && self.hear_owners(&map, ranges).await) {
+            self.time_in(ranges).await?;
         }
-        Ok(self.take_snapshot(Scope(Some(ranges.into())), None))
+        Ok(())
     }
 
     /// Returns whether all have answered, soon enough to spare the tablets of `ranges` the question.
@@ -140,7 +146,29 @@ impl Gateway {
     }
 
     pub async fn snapshot_of_everything(self: &Arc<Self>) -> Result<Snapshot> {
-        Ok(self.take_snapshot(Scope(None), self.pass_all_clocks().await?))
+        let asked = self.pass_all_clocks().await?;
+        let (has_leader, snapshot) = (asked.is_none(), self.take_snapshot(Scope(None), asked));
+        if has_leader {
+            self.tell_successors(snapshot.at()).await;
+        }
+        Ok(snapshot)
+    }
+
+    /// Keeps later commits above the snapshot of that time, if it has yet to be read. A tablet whose clock lags would
+    /// otherwise hear of it only then.
+    pub async fn seal_snapshot(self: &Arc<Self>, at: Timestamp) -> Result<()> {
+        let Some(scope) = self.snapshots.scope_at(at) else { return Ok(()) };
+        let ranges = scope.ranges(&self.control.map());
+        join(self.pass_clocks_in(&ranges), self.tell_successors(at)).await.0
+    }
+
+    /// Has whoever takes a tablet over from a dead owner pass `at`. The leader orders that after a request which it has
+    /// got, so a slow one need not be awaited.
+    async fn tell_successors(&self, at: Timestamp) {
+        if at > self.control.map().scan_ceiling {
+            let patience = ALL_OWNERS_WITHIN + 4 * self.net.round_trip();
+            let _ = timeout(patience, self.control.propose(Command::CoverScan(at))).await;
+        }
     }
 
     fn take_snapshot(&self, scope: Scope, asked: Option<Arc<ClusterMap>>) -> Snapshot {

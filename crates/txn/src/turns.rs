@@ -24,6 +24,7 @@ const LAST_PATIENCE: Duration = Duration::from_millis(200);
 const AWAITED_AT_ONCE: usize = 32;
 
 pub(crate) struct Turns<'a, 's> {
+    session: &'a Session,
     gateway: &'a Gateway,
     holder: &'a Holder,
     asker: Asker,
@@ -43,15 +44,17 @@ impl Session {
         mode: Mode,
         wait: Wait,
     ) -> Turns<'_, 's> {
+        let (asker, (session, holder)) = (self.asker(), self.with_holder());
         Turns {
-            gateway: &self.gateway,
-            asker: self.asker(),
-            holder: self.txn.holder(&self.gateway),
+            session,
+            gateway: &session.gateway,
+            asker,
+            holder,
             route: Route::reading(table),
             spans,
             mode,
-            deadline: Deadline::start(if wait == Wait::Forever { self.patience } else { wait }),
-            began: self.gateway.host.clock.now(),
+            deadline: Deadline::start(if wait == Wait::Forever { session.patience } else { wait }),
+            began: session.gateway.host.clock.now(),
         }
     }
 }
@@ -149,7 +152,8 @@ impl<'s> Turns<'_, 's> {
 
     /// Owners get their time to answer even when none is left to queue.
     async fn wait<T>(&self, requests: impl Future<Output = Result<T>>) -> Result<T> {
-        self.holder.wait(self.asker.clone(), Deadline::start(self.deadline.left()), pin!(requests)).await?
+        let (requests, deadline) = (pin!(requests), Deadline::start(self.deadline.left()));
+        self.holder.wait(self.asker.clone(), deadline, pin!(self.session.unless_doomed(requests))).await?
     }
 }
 

@@ -54,18 +54,27 @@ impl Session {
     /// Fails unless it still has every lease. Nobody else can write the storage that it has `created`.
     pub async fn vouch(&mut self, created: &[TableId]) -> Result<()> {
         let (txn, asked) = (self.txn.holder(&self.gateway).id, self.gateway.host.clock.now());
-        let (created, mut by_owner) = (HashSet::from_iter(created), BTreeMap::<_, Vec<_>>::new());
-        for (&table, leases) in self.txn.tables.iter().filter(|(table, _)| !created.contains(table)) {
+        let created = HashSet::from_iter(created);
+        self.check_leases(txn, |table, _| !created.contains(&table)).await?;
+        self.txn.tables.values_mut().for_each(|own| own.whole_at = own.whole_at.and(Some(asked)));
+        Ok(())
+    }
+
+    /// Fails unless it still has every lease in the tables that `matter`.
+    pub(crate) async fn check_leases(
+        &self,
+        txn: TxnId,
+        matter: impl Fn(TableId, &Footprint) -> bool,
+    ) -> Result<()> {
+        let mut by_owner = BTreeMap::<_, Vec<_>>::new();
+        for (&table, leases) in self.txn.tables.iter().filter(|(table, own)| matter(**table, own)) {
             for (part, tablet) in leases.parts(&self.gateway, table) {
                 by_owner.entry(tablet.as_ref().map(|own| own.owner.node)).or_default().push((part, tablet));
             }
         }
         let checks = by_owner.into_values().map(|parts| self.gateway.vouch_at_owner(txn, parts));
-        if let Err(lost) = try_join_all(Vec::from_iter(checks)).await {
-            return Err(self.txn.loss_of_entries().unwrap_or(lost));
-        }
-        self.txn.tables.values_mut().for_each(|own| own.whole_at = own.whole_at.and(Some(asked)));
-        Ok(())
+        let outcome = try_join_all(Vec::from_iter(checks)).await;
+        outcome.map(drop).map_err(|lost| self.txn.loss_of_entries().unwrap_or(lost))
     }
 }
 

@@ -301,13 +301,13 @@ impl Mode {
         self == other
             || matches!(
                 (self, other),
-                (Total, _) | (Exclusive | DefinitionChange, Shared | KeyShare) | (Shared, KeyShare)
+                (Total, _) | (Exclusive, Shared | KeyShare) | (Shared | DefinitionChange, KeyShare)
             )
     }
 
     /// Whether nobody else can write the row meanwhile.
     pub fn keeps_row(self) -> bool {
-        self.covers(Mode::Shared)
+        self.covers(Mode::Shared) || self == Mode::DefinitionChange
     }
 
     pub fn name(self) -> &'static str {

@@ -355,6 +355,13 @@ impl LockTable {
         Some((&claim.span, claim.token?))
     }
 
+    /// Whether `holder` keeps all other transactions from writing in `span`.
+    pub fn keeps_rows(&self, holder: Holder, span: &Span) -> bool {
+        [Mode::Shared, Mode::DefinitionChange]
+            .into_iter()
+            .any(|mode| self.claim_on(holder, span, mode).is_some())
+    }
+
     /// Whether `holder` has a claim by `token` on any key of `span`.
     pub fn holds_by(&self, holder: Holder, span: &Span, token: Token) -> bool {
         let holding = self.live.get(&holder);

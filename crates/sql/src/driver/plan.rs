@@ -84,6 +84,11 @@ impl Executor<'_> {
                 watch.over(pin!(self.run(&planning.program, arguments))).await?
             }
         };
+        if let (Some(_), Some(_), Some(at)) = (&output.basis, &output.more, self.attempt.snapshot_at)
+            && self.session.transaction.level.is_read_committed()
+        {
+            watch.over(Box::pin(self.session.node.gateway.seal_snapshot(at))).await?;
+        }
         self.end(Some(planning), &output, watch).await?;
         if pins_catalog {
             // Also after a statement that read nothing. After an acquire, it then shows all that the lease promises.

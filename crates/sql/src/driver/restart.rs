@@ -113,7 +113,8 @@ impl Retries {
         let Attempt { alone, wrote, acted, .. } = *attempt;
         let has_way_back =
             !attempt.has_defined && attempt.scope.as_ref().is_some_and(|own| own.has_way_back(session));
-        let whole = self.is_whole.then_some(Undo::Transaction);
+        // A second takeover would take the lease back from a later user.
+        let whole = (self.is_whole && !session.txn.leases.has_taken_over()).then_some(Undo::Transaction);
         let (own, nesting) =
             ((!wrote || has_way_back).then_some(Undo::Attempt), &session.transaction.nesting);
         match (self.unit, cause) {

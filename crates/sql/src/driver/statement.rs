@@ -50,7 +50,13 @@ impl<H: Host> Work<H> for Bound<'_> {
     async fn attempt(&mut self, host: &mut H) -> Result<Output> {
         let (unit, (mut executor, mut watch)) = (Work::<H>::unit(self), host.parts());
         match self.statement.command() {
-            None => executor.attempt_plan(self, &mut watch).await,
+            None => {
+                let outcome = executor.attempt_plan(self, &mut watch).await;
+                if let (Err(error), Ok(planning)) = (&outcome, super::plan::plan_of(self)) {
+                    executor.allow_new_plan(&planning.program, error);
+                }
+                outcome
+            }
             Some(command) => Box::pin(executor.attempt_command(command, unit, &mut watch)).await,
         }
     }

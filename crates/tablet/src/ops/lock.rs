@@ -50,6 +50,8 @@ impl Serve for Lock {
         }
         let page = if progress.skipped.is_empty() {
             tablet.page(&self.spans, None, self.window, progress)?
+        } else if progress.skipped.len() == self.spans.len() {
+            tablet.page_of_skipped(self.spans[0].start(), self.mode)
         } else {
             let taken = (0..).zip(&self.spans).filter(|(at, _)| progress.skipped.binary_search(at).is_err());
             let taken: Vec<_> = taken.map(|(_, span)| span.clone()).collect();

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use lg_lease::Holder;
 use lg_rows::{Read as Cached, Version};
-use lg_types::{Error, Key, KeyRange, Mode, Span, Timestamp, Token, TxnId};
+use lg_types::{Error, Key, KeyRange, Span, Timestamp, Token, TxnId};
 use lg_value::{Row, Value};
 
 use super::{Want, check_count, no_layout};
@@ -88,7 +88,7 @@ impl LockFirst {
     fn is_unchanged(&self, tablet: &Tablet, key: &Key, values: &[Value], arrived: Timestamp) -> Step<bool> {
         let span = Span::Key(key.clone());
         // Nobody else can have changed a row that it keeps, and the values may be unsaved ones of its own.
-        if tablet.locks.claim_on(Holder::Txn(self.txn), &span, Mode::Shared).is_some() {
+        if tablet.locks.keeps_rows(Holder::Txn(self.txn), &span) {
             return Ok(true);
         }
         let layout = tablet.ledger.layout.as_ref().ok_or_else(no_layout)?;
@@ -145,7 +145,10 @@ impl Serve for LockFirst {
         let mut spans: Vec<_> = held.map(|((key, _), _)| Span::Key(key.clone())).collect();
         spans.sort_by(|a, b| a.start().cmp(b.start()));
         spans.dedup();
-        let page = tablet.page(&spans, None, Window { max_rows: u32::MAX, reverse: false }, progress)?;
+        let page = match self.candidates.first() {
+            Some((first, _)) if spans.is_empty() => tablet.page_of_skipped(first, self.mode),
+            _ => tablet.page(&spans, None, Window { max_rows: u32::MAX, reverse: false }, progress)?,
+        };
         tablet.load.keep_together(self.candidates.iter().map(|(key, _)| key));
         let grant = Locked {
             token: Token(fresh.0),

@@ -1,10 +1,12 @@
 //! What a lock on a whole table needs beyond its leases.
 
-use lg_lease::{Grant, Holder};
+use lg_lease::{ClaimView, Grant, Holder};
 use lg_types::{Key, KeyRange, Mode, Span, Timestamp, Token, TxnId};
 
 use crate::job::{After, Need, Progress, Serve, Step, Stop};
-use crate::protocol::{AreReadersBarred, AwaitTurn, Bar, BarReaders, NoteTableLock, Wait};
+use crate::protocol::{
+    AreReadersBarred, AwaitTurn, Bar, BarReaders, IsTableLocked, NoteTableLock, Page, Wait,
+};
 use crate::record::Entry;
 use crate::tablet::Tablet;
 
@@ -41,6 +43,14 @@ impl Tablet {
         self.log(Entry::TableUnlocked(at, is_seen));
     }
 
+    /// The page for a request that has skipped all of its spans, of which `key` begins one.
+    pub(super) fn page_of_skipped(&self, key: &Key, mode: Mode) -> Page {
+        let (key, whole) = (Span::Key(key.clone()), Span::Range(self.range.clone()));
+        let is_shut = self.locks.claims_against(&key, mode).any(|claim| claim.span.covers(&whole))
+            || self.locks.is_behind_all_of(&key, mode, &self.range);
+        Page { rest: is_shut.then(|| self.range.clone()), ..Page::default() }
+    }
+
     /// The token by which `holder` keeps all other transactions out of `span`.
     pub(super) fn sole_claim(&self, holder: Holder, span: &Span) -> Option<Token> {
         let claim = |mode| self.locks.claim_on(holder, span, mode);
@@ -75,7 +85,12 @@ impl AwaitTurn {
         if self.lock.wait != Wait::Skip && self.lock.spans.iter().all(is_granted) {
             return Ok(((), After::Confirmed));
         }
-        let after = match self.lock.step(tablet, progress) {
+        let step = self.lock.step(tablet, progress);
+        let is_new = self.keeps_place && !tablet.table_claimants.0.contains(&Holder::Txn(txn));
+        if is_new && tablet.locks.status(Holder::Txn(txn)).is_some() {
+            tablet.table_claimants.0.push(Holder::Txn(txn));
+        }
+        let after = match step {
             // Shares pass it, and may overlap without end.
             Err(Stop::Wait(Need::Holder(own))) if self.lock.mode == Mode::DefinitionChange => {
                 let since = *progress.cut.get_or_insert_with(|| tablet.host.clock.now());
@@ -130,6 +145,26 @@ impl Serve for AreReadersBarred {
 
     fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Option<Bar>, After)> {
         Ok((tablet.bar_at(&Key::default()), After::Confirmed))
+    }
+}
+
+impl Serve for IsTableLocked {
+    type Answer = bool;
+
+    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(bool, After)> {
+        let ((claimants, ended), key) = (&tablet.table_claimants, Span::Key(Key::default()));
+        // One that was taken with `NOWAIT` has stood in no line.
+        let barrer = tablet.bar_at(&Key::default()).map(|bar| Holder::Txn(bar.txn));
+        let locks_table = |claim: ClaimView| {
+            claim.holder != Holder::Txn(self.txn)
+                && (claimants.contains(&claim.holder)
+                    || Some(claim.holder) == barrer
+                    || claim.mode == Mode::DefinitionChange)
+        };
+        let is_locked = *ended > self.since
+            || tablet.locks.claims_against(&key, self.mode).any(locks_table)
+            || !claimants.is_empty() && tablet.locks.is_behind_all_of(&key, self.mode, &tablet.range);
+        Ok((is_locked, After::Nothing))
     }
 }
 

@@ -8,6 +8,7 @@ mod readers;
 mod recut;
 mod resolve;
 mod rolled_back;
+mod room;
 mod slot;
 mod together;
 mod undecided;
@@ -16,6 +17,7 @@ pub use rolled_back::RolledBack;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
@@ -113,7 +115,7 @@ impl Node {
         serve!(Unpin Count CountOnce AcquireRow FindNamed LockNamed AreLive RenewAll ReleaseLocal Convert GiveUp);
         serve!(WaitsAmong Obstacles Untangle Reserve Glance LockFirst GiveBack Watch BarWatchers KeyWrites Claimants);
         serve!(Expect StopExpecting LockGaps KeepChanges PlanChanges OutlineLeases Measure AdmitSharers);
-        serve!(Sift LockUnchanged NarrowRead Peek);
+        serve!(Sift LockUnchanged NarrowRead Peek IsTableLocked);
         serve!(NodeNow FreshRead Changed AwaitTurn Drain LockBriefly BarReaders AreReadersBarred NoteTableLock);
         self.serve_renewals::<Renew>(|renew| renew, |live| live);
         self.serve_renewals::<RenewSoon>(|soon| &soon.renew, |live| Renewed { live, is_confirmed: true });
@@ -282,6 +284,7 @@ impl Node {
         let mut reports = tokio::time::interval(BUSY_TICK);
         reports.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         maps.mark_changed();
+        let mut room = pin!(room::free_full_disks(&self));
         loop {
             tokio::select! {
                 biased;
@@ -314,6 +317,7 @@ impl Node {
                     Err(_) => return,
                 },
                 _ = reports.tick(), if !tasks.is_empty() => self.report(),
+                never = &mut room => match never {},
             }
             if tasks.is_empty() {
                 self.report();

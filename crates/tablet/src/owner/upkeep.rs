@@ -12,7 +12,7 @@ use lg_types::{Key, Mode, NodeId, Result, Span, SqlState, TableId, Timestamp, sh
 use tokio::time::{Instant, sleep};
 
 use super::slot::Slot;
-use super::{Node, forfeit, readers, recut};
+use super::{Node, forfeit, readers, recut, room};
 use crate::protocol::SNAPSHOT_TERM;
 use crate::record::{Entry, bytes_of};
 use crate::tablet::{SLICE, SLICE_BYTES, SPLIT_LEASES, Tablet};
@@ -168,9 +168,7 @@ fn quiet_before_flush(tablet: &Tablet) -> Duration {
 /// Writers go before the readers of changes.
 fn run_out_of_room(tablet: &mut Tablet) {
     tablet.cannot_flush = true;
-    if tablet.rows.forget_stored_changes() {
-        tablet.log_manifest();
-    }
+    room::give_up_changes(tablet);
 }
 
 /// If the node's memtables hold too much, gives up the snapshots that have had their term. Returns whether to flush

@@ -108,6 +108,10 @@ impl Session {
 
     async fn await_cycle(&self, waiter: TxnId) -> Remedy {
         let (gateway, asker, mut pause, mut found) = (&self.gateway, self.asker(), FIRST_SEARCH, 0);
+        // A cycle through its place in line also runs through someone behind it who keeps something, and who will find that.
+        if asker.keeps_nothing() {
+            return std::future::pending().await;
+        }
         loop {
             sleep(pause).await;
             pause = (2 * pause).min(8 * FIRST_SEARCH);

@@ -8,6 +8,7 @@ mod grant;
 mod renew;
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::time::Duration;
 
 use lg_tablet::protocol::{Claimants, Convert, Hold, Obstacle, Wait};
@@ -87,6 +88,10 @@ impl Locks {
         self.state.lock().tokens.contains(&token)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.state.lock().held.is_empty()
+    }
+
     pub fn users(&self) -> Vec<RequestId> {
         self.state.lock().held.values().map(|held| held.user).collect()
     }
@@ -156,7 +161,8 @@ impl Session {
                 ));
             }
             None => {
-                let (held, mut state) = (self.await_lock(&key, mode, wait).await?, locks.state.lock());
+                let held = self.unless_doomed(pin!(self.await_lock(&key, mode, wait))).await?;
+                let mut state = locks.state.lock();
                 state.tokens.insert(held.token);
                 state.held.insert(key.clone(), held);
             }

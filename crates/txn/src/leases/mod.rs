@@ -97,6 +97,13 @@ pub(crate) struct Asker {
 }
 
 impl Asker {
+    /// Whether nobody can be waiting for it, but for its place in one line.
+    pub fn keeps_nothing(&self) -> bool {
+        self.txn.is_none()
+            && self.starts.is_empty()
+            && self.locks.as_ref().is_none_or(|locks| locks.is_empty())
+    }
+
     /// Whether it keeps `obstacle` for as long as it waits. A lease that has a later user is no longer its to end.
     pub fn keeps(&self, obstacle: &Obstacle) -> bool {
         match obstacle {

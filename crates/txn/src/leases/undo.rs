@@ -94,6 +94,10 @@ impl Leases {
         self.statement.asked.len()
     }
 
+    pub fn has_taken_over(&self) -> bool {
+        self.statement.asked.iter().any(|(.., how)| *how == Asked::Use)
+    }
+
     /// The keys of those after its first `count`.
     pub(crate) fn grants_after(&self, count: usize) -> impl Iterator<Item = (TableId, &Span)> {
         let granted = self.statement.asked[count..].iter().filter(|(.., how)| *how != Asked::Declined);

@@ -41,6 +41,11 @@ impl Snapshots {
     pub fn is_empty(&self) -> bool {
         self.0.lock().is_empty()
     }
+
+    /// That of the snapshot of this time, while it is in use.
+    pub(super) fn scope_at(&self, at: Timestamp) -> Option<Scope> {
+        self.0.lock().iter().rfind(|own| own.at == at && own.is_live()).map(|own| own.scope.clone())
+    }
 }
 
 impl InUse {
