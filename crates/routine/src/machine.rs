@@ -13,6 +13,11 @@ use crate::VariableType;
 pub trait Machine: Send {
     fn run<'f>(&'f mut self, request: Request<'f>) -> BoxFuture<'f, Result<Answer>>;
 
+    /// The next rows of a query that was [`Wanted::InParts`]. None are left once it gives none.
+    fn fetch(&mut self, cursor: usize) -> BoxFuture<'_, Result<Vec<Vec<Value>>>>;
+
+    fn close(&mut self, cursor: usize);
+
     fn shape(&self, ty: &VariableType) -> Result<Shape>;
 
     /// Fails if `ty` holds a row type that another transaction has changed since the call began. Rows go by position.
@@ -58,6 +63,8 @@ pub enum Wanted {
     All,
     /// A query may stop after so many rows.
     First(usize),
+    /// A query that leases rows may leave the later ones to the cursor with this number.
+    InParts(usize),
     /// It runs to its end, and keeps no row.
     Count,
 }

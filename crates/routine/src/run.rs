@@ -35,13 +35,21 @@ struct Guard<'a> {
     depth: usize,
 }
 
+type Values = Box<dyn Iterator<Item = Typed> + Send + Sync>;
+
+fn records(ty: Type, rows: Vec<Vec<Value>>) -> Values {
+    Box::new(rows.into_iter().map(move |row| Typed { ty: ty.clone(), value: row.into() }))
+}
+
 struct Loop {
-    items: Box<dyn Iterator<Item = Typed> + Send + Sync>,
+    items: Values,
     has_run: bool,
     /// They are an array's, so a lone target takes each whole.
     are_elements: bool,
     /// What its targets get if it never runs.
     nulls: Option<Typed>,
+    /// That of its query's rows, of which more may come.
+    row_type: Option<Type>,
 }
 
 enum Flow {
@@ -107,13 +115,11 @@ impl<'a> Call<'a> {
                 self.note_count(answer.count, true);
             }
             Step::Open { items, end } => {
-                let opened = self.open(items).await?;
+                let opened = self.open(items, *end).await?;
                 self.loops.insert(*end, opened);
             }
             Step::Next { targets, end } => {
-                let next =
-                    self.loops.get_mut(end).and_then(|own| own.items.next().inspect(|_| own.has_run = true));
-                let Some(item) = next else {
+                let Some(item) = self.next_item(*end).await? else {
                     if let Some(nulls) = self.loops.get_mut(end).and_then(|own| own.nulls.take()) {
                         self.assign_row(targets, nulls).await?;
                     }
@@ -125,6 +131,7 @@ impl<'a> Call<'a> {
                 }
             }
             Step::Close { end } => {
+                self.machine.close(*end);
                 let has_run = self.loops.remove(end).is_some_and(|own| own.has_run);
                 self.cells[self.code.found].held.value = has_run.into();
             }
@@ -383,10 +390,20 @@ impl<'a> Call<'a> {
         Ok(())
     }
 
-    async fn open(&mut self, items: &Items) -> Result<Loop> {
-        let mut nulls = None;
+    async fn next_item(&mut self, end: Label) -> Result<Option<Typed>> {
+        let Some(own) = self.loops.get_mut(&end) else { return Ok(None) };
+        let mut next = own.items.next();
+        if let (None, Some(ty)) = (&next, &own.row_type) {
+            own.items = records(ty.clone(), self.machine.fetch(end).await?);
+            next = own.items.next();
+        }
+        Ok(next.inspect(|_| own.has_run = true))
+    }
+
+    async fn open(&mut self, items: &Items, end: Label) -> Result<Loop> {
+        let (mut nulls, mut row_type) = (None, None);
         let are_elements = matches!(items, Items::Elements(_));
-        let items: Box<dyn Iterator<Item = Typed> + Send + Sync> = match items {
+        let items: Values = match items {
             Items::Range { from, to, by, is_reversed } => {
                 let mut numbers = [1; 3];
                 for (number, sql) in numbers.iter_mut().zip([from, to].into_iter().chain(by)) {
@@ -407,7 +424,8 @@ impl<'a> Call<'a> {
                 )
             }
             Items::Rows(query) => {
-                let answer = self.answer(query, Wanted::All).await?;
+                self.machine.close(end);
+                let answer = self.answer(query, Wanted::InParts(end)).await?;
                 if answer.columns.is_none() {
                     return Err(Error::new(
                         SqlState(*b"42P11"),
@@ -417,7 +435,7 @@ impl<'a> Call<'a> {
                 let columns = answer.columns();
                 nulls = answer.rows.is_empty().then(|| Typed::row(columns, vec![Value::Null; columns.len()]));
                 let ty = Type::Record(Fields::named(columns.iter().cloned()));
-                Box::new(answer.rows.into_iter().map(move |row| Typed { ty: ty.clone(), value: row.into() }))
+                records(row_type.insert(ty).clone(), answer.rows)
             }
             Items::Elements(array) => {
                 let Typed { ty, value } = self.evaluate(array).await?;
@@ -430,7 +448,7 @@ impl<'a> Call<'a> {
                 Box::new(items_of(value).into_iter().map(move |value| Typed { ty: ty.clone(), value }))
             }
         };
-        Ok(Loop { items, has_run: false, are_elements, nulls })
+        Ok(Loop { items, has_run: false, are_elements, nulls, row_type })
     }
 
     /// The result of a `RETURN` that has no value.

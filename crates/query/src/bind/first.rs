@@ -1,4 +1,4 @@
-//! Subqueries in expressions that lease rows. Each runs once, before the query around it.
+//! Subqueries in expressions that lease rows or call functions. Each runs once: before the query around it, or when first asked.
 //!
 //! Its result is a parameter where it can be, so that `WHERE id = (SELECT .. FOR UPDATE)` is a lookup by key.
 
@@ -29,24 +29,34 @@ impl Binder<'_> {
     }
 
     fn runs_first(&self, plan: &Plan) -> bool {
-        self.leases(plan) && plan.stands_alone()
+        // One in `RETURNING` must pass over the rows of its write.
+        let is_changed = |op: &Op| matches!(op, Op::Scan(scan) if self.levels.iter().any(|own| own.changed == Some(self.tables[scan.table].oid)));
+        self.leases(plan) && plan.stands_alone() && !plan.ops().into_iter().any(is_changed)
     }
 
     /// Keeps a query apart, to be run only once. Returns its place among the statement's.
     pub(super) fn share(&mut self, rooted: Rooted) -> usize {
         self.leasing.extend(self.leases(&rooted.plan).then_some(self.shared.len()));
+        let is_volatile = self.reaches_volatile_routine(&rooted.plan);
+        self.routines.volatile_queries.extend(is_volatile.then_some(self.shared.len()));
         self.shared.push(rooted);
         self.shared.len() - 1
     }
 
-    /// The parameter that stands for a subquery, if it runs first.
+    /// The parameter that stands for a subquery, if it runs first or late.
     pub(super) fn first(&mut self, plan: &Plan, column: &Column, yields: Yields) -> Option<Expr> {
+        let is_late = self.runs_late(plan);
         let ty = match yields {
-            _ if !self.runs_first(plan) => return None,
+            _ if !is_late && !self.runs_first(plan) => return None,
             Yields::Array => super::aggregate::array_of(&column.ty).ok()?,
             _ => column.ty.clone(),
         };
         let mut plan = plan.clone();
+        if is_late {
+            let (place, is_volatile) = (self.firsts.len(), self.reaches_volatile_routine(&plan));
+            let shared = self.share(Rooted { plan, columns: vec![column.clone()] });
+            return Some(expr::late(self.parameter(shared, yields, ty), place, is_volatile));
+        }
         // No row has been read yet, so only a condition that reads none can spare the leases.
         if let Some(reached) = self.guard(Expr::is_stable) {
             let count =
@@ -69,7 +79,7 @@ impl Binder<'_> {
 
     /// `EXISTS`, which leases only the row that settles it.
     pub(super) fn first_exists(&mut self, plan: &Plan) -> Option<Expr> {
-        self.runs_first(plan).then_some(())?;
+        (self.runs_first(plan) || self.runs_late(plan)).then_some(())?;
         let found = self.names.column("exists", Type::Int8);
         let one = plan.clone().then(Op::Limit { offset: expr::int(0), count: expr::int(1) });
         let value = self.first(&one.compute(vec![(found.clone(), expr::int(1))]), &found, Yields::Value)?;
@@ -81,7 +91,7 @@ impl Binder<'_> {
         let (&Kind::Compare(op), [value, item], [_]) = (&test.kind, &test.args[..], &rows.columns[..]) else {
             return None;
         };
-        self.runs_first(&rows.plan).then_some(())?;
+        (self.runs_first(&rows.plan) || self.is_in_list() && self.runs_late(&rows.plan)).then_some(())?;
         let column = self.names.column("subquery", item.ty.clone());
         let items = rows.plan.clone().compute(vec![(column.clone(), item.clone())]);
         Some(any(op, value.clone(), self.first(&items, &column, Yields::Array)?))

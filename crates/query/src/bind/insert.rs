@@ -25,6 +25,19 @@ pub(super) struct Shape {
     defaults: Vec<OnceCell<Expr>>,
 }
 
+/// ORMs write `SET id = excluded.id`, which would otherwise look like a move.
+fn drop_same_key(on_conflict: &mut OnConflict, table: &Table) {
+    let same_key = |(column, value): &(usize, Expr)| {
+        let ty = &table.columns[*column].ty;
+        table.key.contains(column)
+            && ty.is_integer()
+            && *value == Expr::column(table.columns.len() + column, ty.clone())
+    };
+    if let (Some(update), [None]) = (&mut on_conflict.update, &on_conflict.arbiters[..]) {
+        update.set.retain(|assignment| !same_key(assignment));
+    }
+}
+
 impl Namespace<'_> {
     /// The types of the named columns, or of all, and a whole row over the positions of their values.
     /// Values that `are_read` from a client may have more than their columns hold.
@@ -64,7 +77,7 @@ impl Binder<'_> {
         };
         let alias = insert.table.alias.as_ref().unwrap_or(&table.name.local);
         let indexes = self.namespace().indexes(&table)?;
-        let on_conflict = insert
+        let mut on_conflict = insert
             .on_conflict
             .as_ref()
             .map(|on| self.on_conflict(&table, &indexes, alias, on))
@@ -73,6 +86,7 @@ impl Binder<'_> {
         let events = [Event::Insert, Event::Update];
         let sets = |column| update.iter().flat_map(|own| &own.set).any(|own| own.0 == column);
         let triggers = self.triggers(&table, &events[..1 + usize::from(update.is_some())], sets)?;
+        on_conflict.iter_mut().for_each(|own| drop_same_key(own, &table));
         let constraints = self.constraints(&table, |_| true)?;
         self.in_level(|binder| {
             let columns = binder.written_row(&table, alias);
@@ -242,21 +256,13 @@ impl Binder<'_> {
             ));
         }
         self.privileges.extend([(table.name.clone(), Privilege::Update)]);
-        let mut update = self.over_rows(table, &[alias, "excluded"], "ON CONFLICT DO UPDATE", |binder| {
+        let update = self.over_rows(table, &[alias, "excluded"], "ON CONFLICT DO UPDATE", |binder| {
             let set = binder.assignments(table, assignments)?;
             Ok(Update {
                 filter: on.filter.as_ref().map(|filter| binder.test(filter, "WHERE")).transpose()?,
                 set,
             })
         })?;
-        // ORMs write `SET id = excluded.id`, which would otherwise look like a move.
-        let same_key = |(column, value): &(usize, Expr)| {
-            let ty = &table.columns[*column].ty;
-            table.key.contains(column)
-                && ty.is_integer()
-                && *value == Expr::column(table.columns.len() + column, ty.clone())
-        };
-        update.set.retain(|assignment| arbiters != [None] || !same_key(assignment));
         Ok(OnConflict { arbiters, update: Some(update) })
     }
 }

@@ -69,7 +69,7 @@ impl Binder<'_> {
     }
 
     /// Whether it sorts the rows of one table by its key or by an index.
-    fn index_gives_order(&self, plan: &Plan) -> bool {
+    pub(super) fn index_gives_order(&self, plan: &Plan) -> bool {
         let Op::Sort { keys, .. } = &plan.op else { return false };
         let mut rows = &plan.inputs[0];
         while matches!(rows.op, Op::Filter(_) | Op::Compute(_) | Op::Apply { .. }) {

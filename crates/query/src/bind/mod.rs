@@ -133,6 +133,8 @@ struct Level {
     keys: Vec<(Vec<Id>, Vec<Column>)>,
     /// The `USING` columns of inner joins that are their right side's, each with its left side.
     merged: Vec<[Expr; 2]>,
+    /// While it binds `RETURNING`: the table in which it has changed rows that were there before.
+    changed: Option<lg_catalog::Oid>,
     clause: Clause,
     /// See [`Scope::guards`].
     guards: Vec<Expr>,
@@ -498,7 +500,11 @@ impl Scope for Binder<'_> {
         match self.set_function(name, args)? {
             Some(bound) => Ok(Some(bound)),
             None if let Some(bound) = self.extension_function(name, args)? => Ok(Some(bound)),
-            None => self.system.function(&mut self.typer, name, args),
+            None => {
+                let bound = self.system.function(&mut self.typer, name, args)?;
+                self.routines.follows_set_config |= bound.as_ref().is_some_and(|own| self.configures(own));
+                Ok(bound)
+            }
         }
     }
 }

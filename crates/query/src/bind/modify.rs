@@ -151,6 +151,12 @@ impl Binder<'_> {
         table: &Table,
         own: &Ids,
     ) -> Result<Relation> {
+        let only_adds = |action: &Action| match action {
+            Action::Insert { on_conflict, .. } => on_conflict.as_ref().is_none_or(|own| own.update.is_none()),
+            _ => false,
+        };
+        self.level().changed =
+            matches!(&write.op, Op::Write(own) if !only_adds(&own.action)).then_some(table.oid);
         self.level().clause = Clause::Scalar("RETURNING");
         let mut bind = || {
             let bound = self.outputs(list)?.into_iter().map(|Output { name, source }| match source {

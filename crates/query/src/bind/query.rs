@@ -197,9 +197,7 @@ impl Binder<'_> {
         };
         rename(&mut headings, &cte.alias)?;
         refuse([(
-            rooted.plan.any_expr(Expr::is_volatile)
-                && !rooted.plan.stands_alone()
-                && mentions(within, &name) > 1,
+            rooted.plan.any_expr(expr::varies) && !rooted.plan.stands_alone() && mentions(within, &name) > 1,
             "naming twice a volatile WITH query that reads an outer query's columns",
         )])?;
         let runs_once = rooted.plan.any_expr(expr::is_volatile)

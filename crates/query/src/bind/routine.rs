@@ -1,8 +1,11 @@
 //! Calls of users' functions and procedures, and the variables that their own statements read.
 
 mod inline;
+mod late;
+mod lift;
 mod overload;
 mod place;
+mod spare;
 
 use std::sync::Arc;
 
@@ -16,6 +19,7 @@ use lg_value::{Coercion, Collation, Derived, Expr, Fields, Kind, Type};
 pub(super) use self::inline::IN_BODY;
 use self::overload::{Given, Match};
 use super::{Binder, Clause, Field, Reach, refuse};
+use crate::plan::Ids;
 use crate::plan::expr::{self, ROUTINE, STABLE_ROUTINE};
 
 /// Of bodies and parameters' defaults within each other. Each may be as deep as any expression.
@@ -37,6 +41,11 @@ pub struct Routines {
     pub are_hidden: bool,
     /// The calls are in an index, a check, a generated column or a trigger's condition, or in the defaults that those leave to.
     pub are_stored: bool,
+    /// What is bound from now on may run after a volatile function, or after `set_config`.
+    follows_volatile: bool,
+    pub follows_set_config: bool,
+    /// The shared queries that may call a volatile one.
+    pub volatile_queries: Ids,
     /// Those whose bodies are being put in their calls' places.
     inlining: Vec<Oid>,
     /// Those bodies, and the defaults that are being bound.
@@ -122,6 +131,7 @@ impl Binder<'_> {
                 "a volatile function of a user's in RETURNING",
             ),
         ])?;
+        self.routines.follows_volatile |= is_volatile;
         let first = [Expr::constant(routine.oid, Type::Oid), expr::null(ty.clone())];
         let kind = Kind::External(if is_volatile { ROUTINE } else { STABLE_ROUTINE });
         let ty = if routine.returns_set { ty.array() } else { ty };

@@ -72,7 +72,7 @@ impl Binder<'_> {
 
     /// A subquery that reads nothing from around it runs once, however many rows ask for its `columns`.
     pub(super) fn run_once(&mut self, plan: Plan, columns: &[Column]) -> Plan {
-        if !plan.any_expr(Expr::is_volatile) || !plan.stands_alone() {
+        if !plan.any_expr(expr::varies) || !plan.stands_alone() {
             return plan;
         }
         let source = Source::Shared(self.share(Rooted { plan, columns: columns.to_vec() }));

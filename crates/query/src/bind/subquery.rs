@@ -93,7 +93,7 @@ impl Binder<'_> {
     /// A subquery that only matches its rows with the outer row by an equality is a join, so a volatile item of its
     /// `FROM` runs once. Any other draws again for each row, as in PostgreSQL.
     pub(super) fn draw_once(&mut self, plan: &mut Plan, result: &[Column]) {
-        if plan.any_expr(Expr::is_volatile) {
+        if plan.any_expr(expr::varies) {
             let mut read = expr::ids(plan.ops().into_iter().flat_map(Op::exprs));
             read.extend(result.iter().map(|column| column.id));
             self.draw_once_within(plan, &plan.outer_ids(), &read, false);
@@ -104,8 +104,8 @@ impl Binder<'_> {
         let (op, own) = (&plan.op, plan.ids());
         let only_joins =
             matches!(op, Op::Filter(_) | Op::Compute(_) | Op::Sort { .. } | Op::Join(_) | Op::Apply { .. })
-                && !op.exprs().into_iter().any(Expr::is_volatile)
-                && !op.nested().is_some_and(|inner| inner.any_expr(Expr::is_volatile));
+                && !op.exprs().into_iter().any(expr::varies)
+                && !op.nested().is_some_and(|inner| inner.any_expr(expr::varies));
         if only_joins {
             let matches = |test| expr::equated(test, &own, outer).is_some();
             let is_matched = is_matched
@@ -192,7 +192,7 @@ impl Binder<'_> {
     ) -> Result<(Rooted, Vec<Expr>, Expr)> {
         let written = if let ast::Expr::Row(items) = left { items } else { std::slice::from_ref(left) };
         let bind = |item| {
-            lg_bind::bind(self, item).map(|value| if value.is_volatile() { self.once(value) } else { value })
+            lg_bind::bind(self, item).map(|value| if expr::varies(&value) { self.once(value) } else { value })
         };
         let values = written.iter().map(bind).collect::<Result<Vec<_>>>()?;
         let items = super::steps::adds(self.level().expand.as_slice());
@@ -229,7 +229,7 @@ impl Binder<'_> {
     }
 
     fn any_row(&mut self, plan: Plan, columns: &[Column], values: Vec<Expr>, test: Expr) -> Result<Expr> {
-        if plan.any_expr(Expr::is_volatile) {
+        if plan.any_expr(expr::varies) {
             // The copies below would not see the same rows.
             let count =
                 |filter| (Call { filter: Some(filter), ..Call::new(Reduce::Count, Vec::new()) }, Type::Int8);

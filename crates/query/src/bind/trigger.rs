@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lg_catalog::{Event, Part, Routine, Table, Trigger};
+use lg_catalog::{Column, Event, Part, Routine, Table, Trigger};
 use lg_syntax::ast;
 use lg_types::Result;
 use lg_value::{Expr, Fields, Type};
@@ -17,22 +17,31 @@ pub const IN_TRIGGER: &str = "trigger WHEN conditions";
 pub const TRANSITION_TABLE: &str = "";
 
 impl Namespace<'_> {
-    /// For a write that may cause these `events`, and whose updates set the columns that pass `sets`.
+    /// For a write that may cause these `events`, and whose updates name the columns that pass `names`.
     pub fn triggers(
         self,
         table: &Arc<Table>,
         events: &[Event],
-        sets: impl Fn(usize) -> bool,
+        names: impl Fn(usize) -> bool,
     ) -> Result<Option<Arc<Triggers>>> {
-        let mut all = Vec::<BoundTrigger>::new();
+        // As in PostgreSQL, a `BEFORE` trigger may change any input of a generated column, even if it does not fire.
+        let may_set_any = |own: &Trigger| {
+            own.rule.is_before && own.rule.is_for_rows && own.rule.events.contains(&Event::Update)
+        };
+        let is_generated_anew = |column: &Column| {
+            column.generated.is_some() && table.triggers.iter().any(may_set_any)
+                || (0..table.columns.len()).any(|input| column.follows(input) && names(input))
+        };
+        let (sets, mut all) = (|at| names(at) || is_generated_anew(&table.columns[at]), Vec::new());
         for trigger in &table.triggers {
-            for &event in events.iter().filter(|&&event| trigger.fires_on(event, &sets)) {
+            for &event in events.iter().filter(|&&event| trigger.fires_on(event, sets)) {
                 all.push(self.trigger(table, trigger, event)?);
             }
         }
         Ok((!all.is_empty()).then(|| {
             let fields = Fields::named(table.visible().map(|(_, own)| (own.name.clone(), own.ty.clone())));
-            let assigned = all.iter().flat_map(|own| &own.assignments).flatten().map(|own| &own.1);
+            let assigned =
+                all.iter().flat_map(|own: &BoundTrigger| &own.assignments).flatten().map(|own| &own.1);
             let may_be_slow = Expr::are_slow(assigned.chain(all.iter().flat_map(|own| &own.condition)));
             Arc::new(Triggers {
                 may_be_slow,

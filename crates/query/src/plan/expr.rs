@@ -27,6 +27,35 @@ pub fn calls_stable_routine(expr: &Expr) -> bool {
     any_call(expr, &[STABLE_ROUTINE])
 }
 
+pub fn calls_volatile_routine(expr: &Expr) -> bool {
+    any_call(expr, &[ROUTINE])
+}
+
+/// As [`is_volatile`], but a fact about the session stays the same, and so does what a stable function gives.
+pub fn varies(expr: &Expr) -> bool {
+    expr.is_volatile() || calls_volatile_routine(expr)
+}
+
+/// No function has this number. A call of it asks the session for the value of a subquery that may not have run yet.
+/// Its arguments are the parameter that stands for that, and its place among those that subqueries add.
+pub const LATE_SUBQUERY: u32 = 0;
+
+pub fn late(parameter: Expr, place: usize, is_volatile: bool) -> Expr {
+    let ty = parameter.ty.clone();
+    let args = vec![Expr::constant(LATE_SUBQUERY, Type::Oid), null(ty.clone()), parameter, int(place as i64)];
+    Expr::new(Kind::External(if is_volatile { ROUTINE } else { STABLE_ROUTINE }), ty, args)
+}
+
+/// The parameter that [`late`] was given.
+pub fn as_late(expr: &Expr) -> Option<&Expr> {
+    match (&expr.kind, &expr.args[..]) {
+        (Kind::External(ROUTINE | STABLE_ROUTINE), [number, _, parameter, _]) => {
+            (as_constant(number) == Some(&LATE_SUBQUERY.into())).then_some(parameter)
+        }
+        _ => None,
+    }
+}
+
 /// Computes [`ONLY_ROW`].
 pub fn only_row(args: &[Value]) -> Result<Value> {
     match args {

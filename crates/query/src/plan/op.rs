@@ -71,6 +71,16 @@ impl Op {
     /// Before this version, workers know neither [`Reuse`] nor [`Leaders`].
     pub const REUSE_SINCE: lg_types::release::Version = 6;
 
+    /// The column of an item and its array, if it expands only that.
+    pub fn unnests(&self) -> Option<(&Column, &Expr)> {
+        match self {
+            Op::Expand { calls, .. } if let [(item, SetCall::Unnest(array))] = &calls[..] => {
+                Some((item, array))
+            }
+            _ => None,
+        }
+    }
+
     /// It is a limit, and not a mere offset.
     pub fn stops_early(&self) -> bool {
         matches!(self, Op::Limit { count, .. } if count.kind != Kind::Const(Value::Null))

@@ -202,6 +202,12 @@ impl Executor<'_> {
     pub async fn call(&mut self, request: Request, rows_left: usize) -> Result<Value> {
         match request.call {
             Call::RowId => Ok(Value::Int(self.session.node.host.clock.now().0 as i64)),
+            Call::Routine
+                if let [number, _, given, Value::Int(place)] = &request.args[..]
+                    && *number == lg_query::plan::expr::LATE_SUBQUERY.into() =>
+            {
+                self.late_value(given.clone(), *place as usize).await
+            }
             Call::Routine => self.call_routine(request.types, request.args).await,
             Call::NoteDraws => Ok(self.session.sequences.note_draws()),
             Call::RecallDraws => Ok(self.session.sequences.recall_draws(&request.args)),

@@ -84,6 +84,7 @@ impl Editor<'_> {
             matches!(statement, Define::AlterTable { changes, .. } if changes.iter().any(is_drop))
         };
         tables.try_for_each(|table| {
+            self.session.portals.check_none_locks(table)?;
             let parents =
                 table.foreign_keys.iter().filter(drops).filter_map(|key| key.parent_in(&self.catalog));
             [table]

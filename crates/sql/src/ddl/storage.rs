@@ -197,6 +197,7 @@ impl Editor<'_> {
 
     async fn replace_storage_to_fill(&mut self, old: &Table, table: &mut Table, by: Mover) -> Result<()> {
         self.session.transaction.deferred.check_none_for(old)?;
+        self.session.portals.check_none_locks(old)?;
         // Explicit leases end with their storage, whatever the statement was expected to reach.
         self.lease_whole(old.id).await?;
         for position in 0..old.indexes.len() {

@@ -85,6 +85,7 @@ pub struct Attempt {
     pub failed_row: Option<u64>,
     pub later: Later,
     pub duties: crate::run::Duties,
+    pub late_stages: Option<Box<crate::run::LateStages>>,
     pub firings: crate::routine::Firings,
     /// How many more runs of it follow in a pipeline, for which it takes values from sequences too.
     pub repeats: usize,

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::{BitOr, Deref};
 
 use lg_catalog::{Catalog, ForeignKey, KeyAction, Table, Trigger, Volatility};
-use lg_query::plan::expr::{ROUTINE, any_call, calls_routine, calls_stable_routine};
+use lg_query::plan::expr::{calls_routine, calls_stable_routine, calls_volatile_routine};
 use lg_value::Expr;
 
 use super::{Body, Insert, Program, Source, Writing};
@@ -58,7 +58,7 @@ impl Code {
     }
 
     fn in_expr(expr: &Expr) -> Code {
-        Code { has_volatile: any_call(expr, &[ROUTINE]), has_stable: calls_stable_routine(expr) }
+        Code { has_volatile: calls_volatile_routine(expr), has_stable: calls_stable_routine(expr) }
     }
 
     fn called_by(trigger: &Trigger, catalog: &Catalog) -> Code {

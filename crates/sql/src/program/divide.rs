@@ -5,14 +5,16 @@
 //! beneath any other operator is cut off as a stage, and the engine reads its rows.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use lg_query::plan::{Column, Held, Ids, Op, Plan, Rooted, Source, expr};
+use lg_catalog::Table;
+use lg_query::plan::{Action, Column, Held, Ids, Op, Plan, Rooted, Source, expr};
 use lg_query::{Bound, Effect, Yields, misplaced_call, push_conditions};
 use lg_syntax::ast::IfTaken;
-use lg_types::{Error, Result};
+use lg_types::{Error, HashMap, Result};
 use lg_value::{Expr, Kind};
 
-use super::StageResult;
+use super::{Early, StageResult};
 use crate::call;
 
 fn acts(expr: &Expr) -> bool {
@@ -45,6 +47,11 @@ pub(super) fn is_link(op: &Op) -> bool {
 pub(super) fn heads_chain(plan: &Plan) -> bool {
     match &plan.op {
         op @ Op::Values { .. } => is_sessions(op),
+        // A function's rows are used before it is called for the next row, if there is one.
+        op if op.unnests().is_some() => {
+            let input = &plan.inputs[0];
+            heads_chain(input) && !input.has_one_row() && input.any_expr(expr::calls_volatile_routine)
+        }
         op => is_link(op) && (is_sessions(op) || heads_chain(&plan.inputs[0])),
     }
 }
@@ -55,6 +62,10 @@ pub(super) struct Division {
     /// These two are as in [`Program`](super::Program).
     pub writes_ahead: usize,
     pub turns: Vec<usize>,
+    /// As in [`Stage`](super::Stage), for each of `staged`.
+    pub timing: Vec<(Option<Early>, Option<Vec<usize>>)>,
+    /// As [`Layer::cuts`](super::lay::Layer::cuts).
+    pub cuts: HashMap<usize, Plan>,
 }
 
 /// Adds what it cuts off to `shared`. The `writes` are those in its `WITH`.
@@ -64,6 +75,7 @@ pub(super) fn divide(
     firsts: &[(usize, Yields)],
     writes: &[usize],
     own_params: usize,
+    tables: &[Arc<Table>],
 ) -> Result<Division> {
     let mut reads: Vec<_> =
         shared.iter().chain([&*root]).flat_map(|rooted| rooted.plan.shared_reads()).collect();
@@ -82,18 +94,21 @@ pub(super) fn divide(
         continue_chain(&mut plan, shared, &reads);
         shared[index].plan = plan;
     }
+    let mut cuts = HashMap::default();
     for index in 0..=written {
         let mut rooted = shared[index].take();
         if needs_session(&rooted.plan) {
             let mut read = expr::ids(rooted.plan.ops().into_iter().flat_map(Op::exprs));
             read.extend(rooted.columns.iter().map(|column| column.id));
-            Cutter { shared, read }.follow(&mut rooted.plan)?;
+            Cutter { shared, read, tables, leased: Ids::default(), cuts: &mut cuts }
+                .follow(&mut rooted.plan)?;
         }
         shared[index] = rooted;
     }
     shared.iter().try_for_each(|rooted| check_skipping(&rooted.plan, shared, false))?;
     *root = shared[written].take();
-    let mut order = Order { shared, firsts, own_params, seen: Vec::new(), stages: Vec::new() };
+    let mut order =
+        Order { shared, firsts, own_params, takes_late: true, seen: Vec::new(), stages: Vec::new() };
     ahead.iter().for_each(|&index| order.add(index, StageResult::Shared(index)));
     let writes_ahead = order.stages.len();
     order.add_needs_of(&root.plan);
@@ -104,7 +119,8 @@ pub(super) fn divide(
         ));
     }
     let turns = if writes.is_empty() { Vec::new() } else { order.turns(&root.plan, writes) };
-    Ok(Division { staged: order.stages, writes_ahead, turns })
+    let timing = order.timing(&root.plan, &ahead);
+    Ok(Division { staged: order.stages, writes_ahead, turns, timing, cuts })
 }
 
 /// The writes, and each query that leases or acts, and that a later write would overtake if it waited for its reader.
@@ -170,6 +186,10 @@ struct Cutter<'a> {
     shared: &'a mut Vec<Rooted>,
     /// The columns that anything reads.
     read: Ids,
+    tables: &'a [Arc<Table>],
+    /// The keys of the scans whose rows are leased further up.
+    leased: Ids,
+    cuts: &'a mut HashMap<usize, Plan>,
 }
 
 impl Cutter<'_> {
@@ -178,6 +198,7 @@ impl Cutter<'_> {
         if !heads_chain(plan) {
             return self.cut_within(plan, false);
         }
+        self.keep_leased_keys(plan);
         let in_place = match &plan.op {
             op @ (Op::Filter(_) | Op::Limit { .. }) => !op.exprs().into_iter().any(acts),
             _ => true,
@@ -189,6 +210,20 @@ impl Cutter<'_> {
         }
     }
 
+    /// Those must come through any stage between a scan and the operator that leases its rows.
+    fn keep_leased_keys(&mut self, plan: &Plan) {
+        let columns = match &plan.op {
+            Op::Lock(locked) => Vec::from_iter(locked.iter().map(|own| own.scan.clone())),
+            Op::Write(write) if let Action::Merge { target, .. } = &write.action => vec![target[0].0.expr()],
+            _ => return,
+        };
+        for scan in columns.iter().filter_map(|column| plan.scan_of(column)) {
+            let key = scan.columns.iter().filter(|(_, at)| self.tables[scan.table].key.contains(at));
+            self.leased.extend(key.map(|(column, _)| column.id));
+        }
+        self.read.extend(&self.leased);
+    }
+
     /// The engine takes the rows of `plan`. If that is `nested`, it may do so many times, or never.
     fn cut_within(&mut self, plan: &mut Plan, nested: bool) -> Result<()> {
         if plan.op.exprs().into_iter().any(acts) && (nested || !heads_chain(plan)) {
@@ -196,7 +231,9 @@ impl Cutter<'_> {
         } else if heads_chain(plan) && plan.stands_alone() && !(nested && plan.any_expr(acts)) {
             let columns: Vec<Column> =
                 plan.columns().into_iter().filter(|own| self.read.contains(&own.id)).collect();
+            let is_leased = columns.iter().any(|own| self.leased.contains(&own.id));
             self.follow(plan)?;
+            self.cuts.extend(is_leased.then(|| (self.shared.len(), plan.clone())));
             let held = Plan::held(Source::Shared(self.shared.len()), &columns);
             self.shared.push(Rooted { plan: std::mem::replace(plan, held), columns });
             return Ok(());
@@ -215,6 +252,8 @@ struct Order<'a> {
     shared: &'a [Rooted],
     firsts: &'a [(usize, Yields)],
     own_params: usize,
+    /// Whether it counts a subquery that runs only when it is asked.
+    takes_late: bool,
     seen: Vec<usize>,
     stages: Vec<(usize, StageResult)>,
 }
@@ -233,21 +272,52 @@ impl Order<'_> {
         self.stages.iter().map(|(index, _)| by_index[*index]).chain([of_root]).collect()
     }
 
+    /// For [`Division::timing`].
+    fn timing(&self, root: &Plan, ahead: &BTreeSet<usize>) -> Vec<(Option<Early>, Option<Vec<usize>>)> {
+        let plan_of = |index: usize| &self.shared[index].plan;
+        let surely = || Order { takes_late: false, seen: Vec::new(), stages: Vec::new(), ..*self };
+        let mut first = surely();
+        for &(index, result) in &self.stages {
+            if ahead.contains(&index) || plan_of(index).any_expr(|own| call::effect(own) == Effect::Leases) {
+                first.add(index, result);
+            }
+        }
+        first.add_needs_of(root);
+        let is_late = |index: &usize| !first.seen.contains(index);
+        let place_of = |index: usize| self.stages.iter().position(|own| own.0 == index);
+        let unread = self
+            .stages
+            .iter()
+            .filter(|own| ahead.contains(&own.0) || matches!(own.1, StageResult::Param { .. }));
+        let early = Early::of(unread.map(|own| plan_of(own.0)).chain([root]), self.shared);
+        let timing = |&(index, result): &(usize, StageResult)| {
+            let late = is_late(&index).then(|| {
+                let mut needs = surely();
+                needs.add(index, result);
+                needs.stages.iter().map(|own| own.0).filter(is_late).filter_map(place_of).collect()
+            });
+            let calls = !ahead.contains(&index) && plan_of(index).any_expr(expr::calls_volatile_routine);
+            (early.get(&index).copied().filter(|_| calls), late)
+        };
+        self.stages.iter().map(timing).collect()
+    }
+
+    fn find_params(&self, expr: &Expr, needs: &mut Vec<(usize, StageResult)>) {
+        if let Kind::Param(number) = expr.kind
+            && let Some(at) = number.checked_sub(self.own_params)
+            && let Some(&(index, yields @ (Yields::Value | Yields::Array))) = self.firsts.get(at)
+        {
+            let catches = self.firsts.get(at + 1) == Some(&(index, Yields::Failure));
+            needs.push((index, StageResult::Param { number, yields, catches }));
+        } else if self.takes_late || expr::as_late(expr).is_none() {
+            expr.args.iter().for_each(|arg| self.find_params(arg, needs));
+        }
+    }
+
     fn add_needs_of(&mut self, plan: &Plan) {
         let mut needs: Vec<_> =
             plan.shared_reads().into_iter().map(|index| (index, StageResult::Shared(index))).collect();
-        plan.any_expr(|expr| {
-            expr.any(&mut |part| {
-                if let Kind::Param(number) = part.kind
-                    && let Some(at) = number.checked_sub(self.own_params)
-                    && let Some(&(index, yields @ (Yields::Value | Yields::Array))) = self.firsts.get(at)
-                {
-                    let catches = self.firsts.get(at + 1) == Some(&(index, Yields::Failure));
-                    needs.push((index, StageResult::Param { number, yields, catches }));
-                }
-                false
-            })
-        });
+        plan.ops().into_iter().flat_map(Op::exprs).for_each(|expr| self.find_params(expr, &mut needs));
         needs.sort_by_key(|(index, _)| *index);
         needs.into_iter().for_each(|(index, result)| self.add(index, result));
     }

@@ -3,15 +3,15 @@
 use std::sync::Arc;
 
 use lg_catalog::Table;
-use lg_query::plan::{Column, Id, Ids, Join, JoinKind, Op, Plan, Rooted, Scan, expr};
+use lg_query::plan::{Column, Held, Id, Ids, Join, JoinKind, Op, Plan, Rooted, Scan, expr};
 use lg_query::shortcut::Shortcut;
 use lg_query::{Common, Effect, Part};
-use lg_types::{Error, Result, TableId};
+use lg_types::{Error, HashMap, Result, TableId};
 use lg_value::{Expr, Kind, Type, Unread};
 
 use super::divide::heads_chain;
 use super::lookup::is_local;
-use super::{Body, Lookup, Pipeline, Source, Step, Stored};
+use super::{Body, Lookup, Pipeline, Source, Step, Stored, Unnest};
 use crate::call;
 
 /// Stands for a stored column that the statement cannot name.
@@ -22,6 +22,8 @@ pub(super) struct Layer<'a> {
     /// How many the statement has, with those that its stages add.
     pub params: usize,
     pub unreadable_indexes: &'a [TableId],
+    /// The stages that were cut out from between a scan and what leases its rows, by their places among the shared queries.
+    pub cuts: HashMap<usize, Plan>,
 }
 
 /// A pipeline, and the columns of its rows.
@@ -165,9 +167,31 @@ impl Layer<'_> {
                 laid.then(Step::Limit { offset, count })
             }
             (Op::Compute(computed), Some(input)) => self.compute(&computed, input, wanted)?,
+            (ref op, Some(input)) if let Some((_, array)) = op.unnests() => {
+                let (added, mut row) = (op.defined(), wanted.to_vec());
+                row.retain(|column| !added.contains(&column));
+                let laid = self.lay(input, &with_read(&row, [array]))?;
+                let kept = row.iter().map(|own| expr::position(own.id, &laid.row)).collect::<Result<_>>()?;
+                let (array, is_numbered) = (expr::positioned(array, &laid.row)?, added.len() > 1);
+                row.extend(added.into_iter().cloned());
+                Laid { row, ..laid.then(Step::Unnest(Unnest { array, kept, is_numbered })) }
+            }
             (Op::Lock(locked), Some(input)) => self.lock(&locked, input, wanted)?,
             _ => return Err(Error::internal("the session was given an operator of the engine's")),
         })
+    }
+
+    /// As it was before the [`Layer::cuts`].
+    pub fn uncut(&self, plan: &Plan) -> Plan {
+        let mut whole = plan.clone();
+        whole.each_node(&mut |node| {
+            if let Op::Held(Held { source: lg_query::plan::Source::Shared(index), .. }) = &node.op
+                && let Some(cut) = self.cuts.get(index)
+            {
+                *node = cut.clone();
+            }
+        });
+        whole
     }
 
     pub fn part(&self, plan: Plan, columns: &[Column]) -> Part {

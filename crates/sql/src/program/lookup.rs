@@ -2,7 +2,7 @@
 
 use lg_query::plan::{Candidate, Op, Plan, Reach, Scan, SortKey};
 
-use super::divide::is_link;
+use super::divide::{heads_chain, is_link};
 use super::lay::Layer;
 
 /// What the operators above a scan have asked for so far.
@@ -46,6 +46,9 @@ impl Layer<'_> {
             (Op::Compute(_) | Op::Write(_), [input]) => self.look_up(input, asked),
             (Op::Lock(_), [input]) => self.look_up(input, Asked { leased: true, ..asked }),
             _ if !asked.order.is_empty() => false,
+            (Op::Expand { .. }, [input]) if heads_chain(input) => {
+                self.look_up(input, Asked { limited: false, ..asked })
+            }
             (Op::Sort { keys, .. }, [input]) => self.look_up(input, Asked { order: keys, ..asked }),
             (limit @ Op::Limit { .. }, [input]) => {
                 self.look_up(input, Asked { limited: asked.limited || limit.stops_early(), ..asked })

@@ -38,7 +38,7 @@ impl Layer<'_> {
     ) -> Result<(Laid, Merge)> {
         let whole = whole_row(&stored.table, columns);
         // These have decided which rows there are, and their steps. The others come with the lease.
-        let decisive = expr::ids(input.ops().into_iter().flat_map(Op::exprs));
+        let decisive = expr::ids(self.uncut(&input).ops().into_iter().flat_map(Op::exprs));
         let watched = Vec::from_iter((0..whole.len()).filter(|&at| decisive.contains(&whole[at].id)));
         let is_volatile = input.any_expr(|own| expr::any_call(own, &[expr::ROUTINE]));
         let values = steps.iter().flat_map(|step| step.set.iter().flatten()).map(|(_, value)| value);

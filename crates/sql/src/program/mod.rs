@@ -17,6 +17,7 @@ mod point;
 mod recheck;
 mod release;
 mod shown;
+mod timing;
 mod unique;
 mod using;
 mod write;
@@ -24,7 +25,7 @@ mod write;
 use std::sync::Arc;
 
 use lg_catalog::{Catalog, Table};
-use lg_query::plan::{Access, BoundIndex, JoinKind, OnConflict, Reach, RowLock, Triggers};
+use lg_query::plan::{Access, BoundIndex, JoinKind, OnConflict, Reach, RowLock, Triggers, expr};
 use lg_query::shortcut::Shortcut;
 use lg_query::{Bound, Common, Effect, Part, Yields};
 use lg_types::{Result, TableId};
@@ -39,6 +40,7 @@ pub use merge::Merge;
 pub use point::Point;
 use release::Releasing;
 pub use shown::{ReturnedKeys, Shown};
+pub use timing::Early;
 pub use unique::ByUnique;
 pub use using::Using;
 
@@ -84,6 +86,10 @@ pub struct Program {
 pub struct Stage {
     pub body: Body,
     pub result: StageResult,
+    /// If it calls a volatile function, and the engine reads its rows.
+    pub early: Option<Early>,
+    /// If it runs only once an expression asks: the places of the late stages that must run then, with its own last.
+    pub late: Option<Vec<usize>>,
 }
 
 /// What becomes of a stage's rows.
@@ -114,7 +120,7 @@ pub enum Source {
     Query(Arc<Part>),
 }
 
-/// No step gives more rows than it takes, so each can tell how many it needs.
+/// No step but `Unnest` gives more rows than it takes, so each can tell how many it needs.
 pub enum Step {
     Filter(Expr),
     /// Replaces the row.
@@ -124,6 +130,15 @@ pub enum Step {
         count: Expr,
     },
     Lock(Lock),
+    /// Only after a volatile function.
+    Unnest(Unnest),
+}
+
+/// Makes a row for each item: of the values at the `kept` positions, the item, and perhaps its number.
+pub struct Unnest {
+    pub array: Expr,
+    pub kept: Vec<usize>,
+    pub is_numbered: bool,
 }
 
 /// A table, with its layout worked out once.
@@ -228,7 +243,7 @@ pub struct Modify {
 impl Step {
     /// Then a limit above it no longer tells how many rows to read.
     pub fn drops_rows(&self) -> bool {
-        matches!(self, Step::Filter(_) | Step::Lock(_))
+        matches!(self, Step::Filter(_) | Step::Lock(_) | Step::Unnest(_))
     }
 }
 
@@ -261,8 +276,8 @@ impl Program {
             ..
         } = bound;
         let bare = Using::without_join(&root, &shared).filter(|_| firsts.is_empty() && writes.is_empty());
-        let divide::Division { staged, writes_ahead, turns } =
-            divide::divide(&mut root, &mut shared, &firsts, &writes, params.len())?;
+        let divide::Division { staged, writes_ahead, turns, timing, cuts } =
+            divide::divide(&mut root, &mut shared, &firsts, &writes, params.len(), &tables)?;
         // The engine needs to know only the columns of what the session gives it.
         let take = |(index, result): (usize, _)| (shared[index].take(), result);
         let staged: Vec<_> = staged.into_iter().map(take).collect();
@@ -270,9 +285,11 @@ impl Program {
         let mut sources =
             Vec::from_iter(tables.iter().map(|table| lg_txn::Table::new(table.id, table.version)));
         let common = Arc::new(Common { shared, tables, names });
-        let layer = lay::Layer { common, params: params.len() + firsts.len(), unreadable_indexes };
-        let stage = |(rooted, result)| Ok(Stage { body: layer.body(rooted, true)?, result });
-        let stages = staged.into_iter().map(stage).collect::<Result<Vec<_>>>()?;
+        let layer = lay::Layer { common, params: params.len() + firsts.len(), unreadable_indexes, cuts };
+        let stage = |((rooted, result), (early, late))| {
+            Ok(Stage { body: layer.body(rooted, true)?, result, early, late })
+        };
+        let stages = staged.into_iter().zip(timing).map(stage).collect::<Result<Vec<_>>>()?;
         let mut body = layer.body(root, columns.is_some())?;
         if stages.is_empty() {
             body.offer_to_owner();
@@ -499,6 +516,13 @@ impl Pipeline {
         self.steps.iter().any(reads)
     }
 
+    /// Then each row passes all steps, and is used, before the next begins.
+    pub fn calls_volatile_routine(&self) -> bool {
+        let calls = |exprs: &Vec<Expr>| exprs.iter().any(expr::calls_volatile_routine);
+        matches!(&self.source, Source::Values(rows) if rows.iter().any(calls))
+            || self.steps.iter().any(|step| matches!(step, Step::Project(exprs) if calls(exprs)))
+    }
+
     /// What it computes besides `exprs`: the keys to look up, and its rechecks.
     fn finding_exprs(&self) -> Vec<&Expr> {
         let mut all = match &self.source {
@@ -523,7 +547,7 @@ impl Pipeline {
         };
         for step in &self.steps {
             match step {
-                Step::Filter(condition) => all.push(condition),
+                Step::Filter(only) | Step::Unnest(Unnest { array: only, .. }) => all.push(only),
                 Step::Project(exprs) => all.extend(exprs),
                 Step::Limit { offset, count } => all.extend([offset, count]),
                 Step::Lock(_) => {}

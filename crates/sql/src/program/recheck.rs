@@ -112,13 +112,18 @@ impl Finder<'_> {
             Op::Compute(columns) => {
                 let differing = columns.iter().filter(|(_, own)| self.may_differ(own)).cloned();
                 // A stable function's answer stands while its arguments do. A volatile one is asked again.
-                let is_stable =
-                    |own: &Expr| expr::calls_routine(own) && !expr::any_call(own, &[expr::ROUTINE]);
+                let is_stable = |own: &Expr| expr::calls_routine(own) && !expr::calls_volatile_routine(own);
                 let (kept, anew): (Vec<_>, _) = differing.partition(|(_, own)| is_stable(own));
                 if !kept.is_empty() {
                     self.found.push(Again::Keep(with_read(&[], kept.iter().map(|(_, own)| own))));
                 }
                 self.set(anew)
+            }
+            // A function's rows cannot be found again.
+            op if let Some((_, array)) =
+                op.unnests().filter(|_| plan.any_expr(expr::calls_volatile_routine)) =>
+            {
+                self.found.push(Again::Keep(with_read(&[], [array])))
             }
             Op::Join(join) if join.kind == JoinKind::Inner => self.test(&join.on),
             Op::Join(join) => {
@@ -183,12 +188,13 @@ impl Layer<'_> {
     pub(super) fn lock(&self, locked: &[Locked], input: Plan, wanted: &[Column]) -> Result<Laid> {
         let mut finder =
             Finder { locked, tables: &self.common.tables, changing: Ids::default(), found: Vec::new() };
-        finder.visit(&input)?;
+        let uncut = self.uncut(&input);
+        finder.visit(&uncut)?;
         let read = trim(&mut finder.found, wanted);
         let (mut row, mut needed, mut targets) = (Vec::new(), Vec::new(), Vec::new());
         for Locked { scan, lock } in locked {
             let Scan { table, columns, .. } =
-                input.scan_of(scan).ok_or_else(|| Error::internal("a lock has lost its scan"))?;
+                uncut.scan_of(scan).ok_or_else(|| Error::internal("a lock has lost its scan"))?;
             let stored = Stored::new(&self.common.tables[*table]);
             let whole = whole_row(&stored.table, columns);
             let shown = if lock.mode.keeps_row() { &[] } else { wanted };
@@ -203,7 +209,7 @@ impl Layer<'_> {
         row.extend(others.iter().cloned());
         let needed = with_read(&[needed, others].concat(), []);
         let has_partners =
-            self.common.tables.len() > 1 || input.ops().into_iter().any(|op| matches!(op, Op::Join(_)));
+            self.common.tables.len() > 1 || uncut.ops().into_iter().any(|op| matches!(op, Op::Join(_)));
         let mut laid = self.lay(input, &needed)?;
         if !(matches!(laid.pipeline.source, Source::Lookup(_)) && laid.row == row) {
             laid = laid.widen(row, &needed)?;

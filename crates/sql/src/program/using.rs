@@ -40,7 +40,7 @@ impl Using {
     pub(super) fn of(stages: &[Stage], mut bare: Rooted, layer: &Layer, returns: bool) -> Option<Using> {
         let [stage] = stages else { return None };
         let Point::Lease(Call::Use, args) = Point::of(&stage.body)? else { return None };
-        divide(&mut bare, &mut Vec::new(), &[], &[], layer.params)
+        divide(&mut bare, &mut Vec::new(), &[], &[], layer.params, &layer.common.tables)
             .ok()
             .filter(|own| own.staged.is_empty())?;
         let mut body = layer.body(bare, returns).ok()?;

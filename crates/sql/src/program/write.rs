@@ -230,6 +230,11 @@ impl Writing {
         self.triggers.as_ref().is_some_and(|own| own.go_by_rows())
     }
 
+    /// Whether `RETURNING` may read the row's own write, and so must follow it.
+    pub fn returns_late(&self) -> bool {
+        self.returning.iter().flatten().any(expr::calls_volatile_routine)
+    }
+
     pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
         self.checks()
             .chain(self.generated.iter().map(|(_, value)| value))

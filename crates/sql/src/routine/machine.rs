@@ -18,13 +18,17 @@ use crate::driver::{self, Executor, Frame};
 use crate::heading::Heading;
 use crate::program::Point;
 use crate::run::{ALL, Arguments, Count, Held, Output, count_calls};
-use crate::session::Savepoint;
+use crate::session::{Savepoint, State};
 use crate::statement::{Bound, Kind, Planning, Purpose, Statement};
 use crate::syntax::{Command, refuse};
 
 /// After so many steps others have a turn, and after so many more the statement leaves the thread that serves them.
 const STEPS_IN_TURN: usize = 32;
 const LIGHT_STEPS: usize = 512;
+
+/// How many rows a loop leases before its first round, and then at a time, as in PostgreSQL.
+const FIRST_PART: usize = 10;
+const LATER_PART: usize = 50;
 
 pub struct Runner<'a> {
     pub frame: Frame<'a>,
@@ -35,6 +39,14 @@ pub struct Runner<'a> {
     statements: HashMap<usize, Arc<Statement>>,
     occasion: Option<Occasion<'a>>,
     row_types: RowTypes,
+    /// The names of its loops' open portals, by their numbers.
+    cursors: HashMap<usize, String>,
+}
+
+impl Drop for Runner<'_> {
+    fn drop(&mut self) {
+        self.cursors.values().for_each(|name| drop(self.frame.session.portals.take(name)));
+    }
 }
 
 impl AsRef<[(String, Type)]> for Heading {
@@ -47,7 +59,15 @@ impl<'a> Runner<'a> {
     pub fn new(frame: Frame<'a>, occasion: Option<Occasion<'a>>) -> Runner<'a> {
         let is_guarded = frame.session.transaction.nesting.catches;
         let row_types = RowTypes::since(frame.outer_catalog());
-        Runner { frame, blocks: Vec::new(), is_guarded, statements: HashMap::default(), occasion, row_types }
+        Runner {
+            frame,
+            blocks: Vec::new(),
+            is_guarded,
+            statements: HashMap::default(),
+            cursors: HashMap::default(),
+            occasion,
+            row_types,
+        }
     }
 
     /// A body can put what it has read into an error of any class, so that must not follow the loss of a lease.
@@ -115,6 +135,12 @@ impl<'a> Runner<'a> {
                 && program.bodies().all(|body| body.writing().is_none())
             {
                 arguments.wanted = Some(rows);
+            } else if let Wanted::InParts(_) = request.wanted
+                && program.closed().is_some()
+                && program.body.source().lock().is_some()
+                && program.bodies().all(|body| body.writing().is_none())
+            {
+                arguments.wanted = Some(FIRST_PART);
             }
         }
         let only_reads = matches!(&statement.kind, Kind::Planned(planning) if planning.program.only_reads);
@@ -132,7 +158,16 @@ impl<'a> Runner<'a> {
         // A command may change what only the transaction's new start undoes.
         executor.attempt.wrote |= bound.statement.command().is_some();
         let mut inner = executor.nest().into_host();
-        let output = driver::execute(&mut inner, &mut bound, false).await?;
+        let mut output = driver::execute(&mut inner, &mut bound, false).await?;
+        if let (Wanted::InParts(cursor), Some(_), Some(_)) =
+            (request.wanted, bound.arguments.wanted, &output.more)
+        {
+            // As a portal, it is kept from seeing the loop's own writes. No client can spell its name.
+            let rest = State::Running(Output { more: output.more.take(), ..Output::done(output.command) });
+            let portals = &mut inner.frame.session.portals;
+            let name = self.cursors.entry(cursor).insert_entry(format!("\0{}", portals.opened()));
+            portals.open(name.get(), rest, None, lg_wire::Formats::TEXT, false)?;
+        }
         inner.frame.executor().answer(&bound.statement, output, request.wanted).await
     }
 
@@ -292,6 +327,34 @@ impl Machine for Runner<'_> {
         match domain.filter(|own| self.check_usage(own.oid, &catalog).is_ok()) {
             Some(domain) => Some(session.searched_catalog().qualified_sql(&domain.name)),
             None => rounding(&column.ty, column.time_precision),
+        }
+    }
+
+    fn fetch(&mut self, cursor: usize) -> BoxFuture<'_, Result<Vec<Vec<Value>>>> {
+        Box::pin(async move {
+            let (Some(name), mut rows) = (self.cursors.get(&cursor), Vec::new()) else {
+                return Ok(Vec::new());
+            };
+            let mut portal = self.frame.session.portals.take(name)?;
+            if let State::Running(output) = &mut portal.state {
+                while rows.is_empty()
+                    && let Some(stream) = &mut output.more
+                {
+                    match self.frame.executor().next_rows(stream, LATER_PART).await? {
+                        Some(next) => rows = next,
+                        None => output.more = None,
+                    }
+                }
+            }
+            self.frame.session.portals.put_back(name, portal);
+            Ok(rows)
+        })
+    }
+
+    fn close(&mut self, cursor: usize) {
+        if let Some(name) = self.cursors.remove(&cursor) {
+            // A block that was undone has closed it already.
+            _ = self.frame.session.portals.take(&name);
         }
     }
 

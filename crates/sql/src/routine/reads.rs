@@ -21,6 +21,7 @@ pub struct Read {
     pub table: Oid,
     /// Each read of it has shown all that was written up to this time. Which keys they had is not kept.
     pub until: Timestamp,
+    pub count: usize,
 }
 
 impl Reads {
@@ -63,8 +64,8 @@ impl Executor<'_> {
         for storage in program.sources.iter().map(|own| own.id).chain(searched) {
             let Some(table) = catalog.table_in(storage) else { continue };
             let mut reads = reads.lock();
-            let read = reads.entry(storage).or_insert(Read { table: table.oid, until });
-            read.until = read.until.min(until);
+            let read = reads.entry(storage).or_insert(Read { table: table.oid, until, count: 0 });
+            (read.until, read.count) = (read.until.min(until), read.count + 1);
         }
     }
 
@@ -74,7 +75,7 @@ impl Executor<'_> {
             self.session.txn.leases.count_grants() > 0 && self.session.transaction.nesting.depth == 0;
         let Some(scope) = self.attempt.scope.as_ref().filter(|_| has_grants) else { return Ok(()) };
         let catalog = self.session.catalog();
-        for (storage, Read { table, until }) in scope.reads.all() {
+        for (storage, Read { table, until, .. }) in scope.reads.all() {
             let Some(table) = catalog.entry(table).and_then(|own| own.table()) else { continue };
             // Rows that have been copied or removed since bear no date.
             let until = if table.id == storage { until } else { Timestamp::MIN };

@@ -146,6 +146,10 @@ impl Executor<'_> {
                 if !self.meets(triggers, own, [old, new.as_deref()]).await? {
                     continue;
                 }
+                if let (Some(_), Some(new)) = (old, &mut new) {
+                    let generated = triggers.table.visible().filter(|(_, own)| own.generated.is_some());
+                    generated.for_each(|(at, _)| new[at] = Value::Null);
+                }
                 if let (Some(assignments), Some(new)) = (&own.assignments, &mut new) {
                     let arguments = Arguments::new(Vec::new(), self.session.context());
                     for (at, value) in assignments {
@@ -165,7 +169,7 @@ impl Executor<'_> {
         })
     }
 
-    /// For a row as it is written.
+    /// For a row that has been written, which a condition may read.
     pub fn after_row<'a>(
         &'a mut self,
         triggers: &'a Arc<Triggers>,

@@ -97,7 +97,7 @@ impl Executor<'_> {
         let mut own_writes =
             BTreeMap::from_iter(program.sources.iter().map(|table| (table.id, txn.unsaved_writes(table.id))));
         if let Some(scope) = &self.attempt.scope {
-            for (storage, Read { table, until }) in scope.reads.all() {
+            for (storage, Read { table, until, .. }) in scope.reads.all() {
                 tables.insert((table, storage));
                 shown.push(Extent { table: storage, keys: KeyRange::default(), until });
                 under.returned_keys.retain(|(returned, _)| *returned != storage);

@@ -46,7 +46,7 @@ impl Executor<'_> {
         // The stages are not run, so the parameters that they add are NULL.
         execution.arguments.params.resize(arguments.params.len() + program.added_params, Value::Null);
         for stage in &program.stages {
-            lines.push("Run first".to_owned());
+            lines.push(if stage.late.is_some() { "Run when asked" } else { "Run first" }.to_owned());
             lines.extend(
                 self.describe(&stage.body, &execution, false).await?.iter().map(|line| format!("  {line}")),
             );

@@ -1,9 +1,9 @@
 //! Runs `INSERT`, with or without `ON CONFLICT`.
 
-use lg_query::plan::expr::{ROUTINE, any_call};
+use lg_query::plan::expr::calls_volatile_routine;
 use lg_query::plan::{OnConflict, RowLock};
 use lg_txn::{Isolation, Locking};
-use lg_types::{HashMap, HashSet, Key, KeyRange, Result, Timestamp};
+use lg_types::{Error, HashMap, HashSet, Key, KeyRange, Result, Timestamp};
 use lg_value::{Env, Expr, Inputs, Kind, Row, Value, key};
 
 use super::eval::is_whole_row;
@@ -61,7 +61,7 @@ impl Executor<'_> {
         // and a volatile function sees the rows before its own.
         let goes_by_rows = insert.writing.goes_by_rows()
             || insert.exprs().into_iter().any(|expr| {
-                call::reads_sequence(expr) || call::configures(expr) || any_call(expr, &[ROUTINE])
+                call::reads_sequence(expr) || call::configures(expr) || calls_volatile_routine(expr)
             });
         let rewrites_source = insert.may_rewrite_locked_rows();
         let at_once = if goes_by_rows || rewrites_source { 1 } else { ALL };
@@ -162,10 +162,14 @@ impl Executor<'_> {
         if let Some(on_conflict) = on_conflict.as_ref().filter(|_| !is_new) {
             return Box::pin(self.upsert(writing, on_conflict, rows, arguments, written, touched)).await;
         }
+        let returns_late = writing.returns_late();
+        if returns_late {
+            Box::pin(self.insert_rows(writing, rows.clone(), arguments, loads)).await?;
+        }
         for row in &rows {
             self.returning(writing, row, arguments, written).await?;
         }
-        self.insert_rows(writing, rows, arguments, loads).await
+        if returns_late { Ok(()) } else { self.insert_rows(writing, rows, arguments, loads).await }
     }
 
     /// Whole rows, with their defaults and casts and as triggers leave them, from those of the insert's source.
@@ -207,14 +211,13 @@ impl Executor<'_> {
                 .await?;
             }
         }
-        if let Some(triggers) = &writing.triggers {
+        if writing.triggers.is_some() || !writing.generated.is_empty() {
             for mut row in std::mem::take(&mut rows) {
-                if self.before_row(triggers, None, Some(&mut row)).await? {
+                if self.ready_row(writing, (None, Some(&mut row)), |_| true, arguments).await? {
                     rows.push(row);
                 }
             }
         }
-        rows.iter_mut().try_for_each(|row| writing.generate(row, |_| true, &arguments.context))?;
         Ok(rows)
     }
 
@@ -252,10 +255,15 @@ impl Executor<'_> {
         }
         let whole = insert.writing.triggers.is_none()
             && given.first().is_some_and(|row| is_whole_row(&insert.rows[0], row.len()));
-        let (at_once, loads) =
-            if insert.writing.goes_by_rows() { (1, &mut None) } else { (8 * BATCH_ROWS, loads) };
         let (mut given, mut inserted) = (given.into_iter(), 0);
+        let (table, calls) =
+            (insert.writing.stored.table.id, insert.rows[0].iter().any(calls_volatile_routine));
+        // Most defaults never read their table, and must not keep it from being loaded. The first row tells.
+        let is_read = |own: &mut Self| calls && own.scope().reads.all().contains_key(&table);
         while given.len() > 0 {
+            let by_rows =
+                insert.writing.goes_by_rows() || calls && self.attempt.rows_before == 0 || is_read(self);
+            let (at_once, loads) = if by_rows { (1, &mut None) } else { (8 * BATCH_ROWS, &mut *loads) };
             let batch: Vec<_> = given.by_ref().take(at_once).collect();
             let count = batch.len() as u64;
             let rows = if whole {
@@ -263,6 +271,11 @@ impl Executor<'_> {
             } else {
                 self.proposed_rows(&insert.writing, &insert.rows, &batch, arguments).await?
             };
+            if !by_rows && is_read(self) {
+                return Err(Error::unsupported(
+                    "in COPY, a volatile default that reads its table for some rows only",
+                ));
+            }
             inserted += rows.len() as u64;
             self.insert_rows(&insert.writing, rows, arguments, loads).await?;
             self.attempt.rows_before += count;
@@ -277,14 +290,10 @@ impl Executor<'_> {
         arguments: &Arguments,
         loads: &mut Option<Loads>,
     ) -> Result<()> {
-        if let Some(triggers) = &writing.triggers {
-            for row in &rows {
-                self.after_row(triggers, None, Some(row)).await?;
-            }
-        }
         let edits: Vec<_> = rows.into_iter().map(|row| Edit { old: None, new: Some(row) }).collect();
         let Some(loads) = loads else { return self.write(writing, &edits, arguments).await };
         let mut changes = self.changes(writing, &edits, arguments)?;
+        self.queue_after(writing, &edits).await?;
         Box::pin(self.load(loads, writing, &mut changes)).await?;
         Box::pin(self.make_changes(writing, changes, arguments)).await
     }
@@ -345,7 +354,7 @@ impl Executor<'_> {
                         self.session.txn.take_owed(self.session.patience()).await?;
                         return Err(written_twice("ON CONFLICT DO UPDATE"));
                     }
-                    let missing = || lg_types::Error::internal("an index entry has no row");
+                    let missing = || Error::internal("an index entry has no row");
                     let old = stored
                         .layout
                         .decode(&self.lease_key(stored.storage(), &key, false).await?.ok_or_else(missing)?)?;
@@ -360,25 +369,17 @@ impl Executor<'_> {
                     }
                     let mut new = self.updated(&update.set, &both, arguments, 1).await?;
                     new.truncate(old.len());
-                    if let Some(triggers) = &writing.triggers
-                        && !self.before_row(triggers, Some(&old), Some(&mut new)).await?
-                    {
+                    let is_named = |at| update.set.iter().any(|(own, _)| *own == at);
+                    if !self.ready_row(writing, (Some(&old), Some(&mut new)), is_named, arguments).await? {
                         continue;
                     }
-                    writing.generate(
-                        &mut new,
-                        |at| update.set.iter().any(|(own, _)| *own == at),
-                        &arguments.context,
-                    )?;
                     (Some((key, old)), new)
                 }
             };
             touched.insert(stored.layout.key_of(&new));
-            if let Some(triggers) = &writing.triggers {
-                self.after_row(triggers, old.as_ref().map(|(_, row)| &row[..]), Some(&new)).await?;
-            }
-            self.returning(writing, &new, arguments, written).await?;
-            self.write(writing, &[Edit { old, new: Some(new) }], arguments).await?;
+            let edits = [Edit { old, new: Some(new) }];
+            self.write(writing, &edits, arguments).await?;
+            self.returning(writing, edits[0].new.as_deref().unwrap_or_default(), arguments, written).await?;
         }
         if self.attempt.later != Later::All {
             self.attempt.later = Later::Nothing;

@@ -77,6 +77,8 @@ impl Executor<'_> {
         }
         let mut rows: Vec<_> = rows.into_iter().map(|row| (row, None)).collect();
         let snapshot = seen.or(execution.seen.as_ref()).map_or(execution.began, |seen| seen.snapshot.at());
+        // A stage may have tested them long before.
+        let read_by = execution.seen.as_ref().map_or(read_by, |seen| seen.snapshot.at().min(read_by));
         for target in &lock.targets {
             rows = self.lock_target(target, lock.has_partners, rows, execution, snapshot).await?;
             if lock.is_volatile

@@ -3,8 +3,8 @@
 use std::borrow::Borrow;
 
 use lg_query::plan::Op;
-use lg_query::plan::expr::{ROUTINE, any_call};
-use lg_types::{HashSet, Result, shrunk};
+use lg_query::plan::expr::calls_volatile_routine;
+use lg_types::{Result, shrunk};
 use lg_value::{Expr, Value};
 use smallvec::SmallVec;
 
@@ -12,7 +12,7 @@ use super::sweep::sample_rows;
 use super::write::Changes;
 use super::{ALL, Arguments, Count, Edit, Execution, Held, Loads, Output, Values};
 use crate::driver::Executor;
-use crate::program::{Modify, Source, Writing};
+use crate::program::{Modify, Pipeline, Source, Step, Writing};
 
 /// Counts a write's rows, and collects what it returns.
 #[derive(Default)]
@@ -36,9 +36,10 @@ pub(super) fn written_twice(command: &str) -> lg_types::Error {
     lg_types::error!(CARDINALITY_VIOLATION, "{command} command cannot affect row a second time")
 }
 
-fn may_repeat_rows(source: &Source) -> bool {
+fn may_repeat_rows(Pipeline { source, steps }: &Pipeline) -> bool {
     let is_plain = |op: &Op| matches!(op, Op::Scan(_) | Op::Filter(_) | Op::Compute(_));
     match source {
+        _ if steps.iter().any(|step| matches!(step, Step::Unnest(_))) => true,
         Source::Lookup(_) => false,
         Source::Query(part) => !part.root.plan.ops().into_iter().all(is_plain),
         Source::Values(_) => true,
@@ -46,29 +47,33 @@ fn may_repeat_rows(source: &Source) -> bool {
 }
 
 impl Executor<'_> {
-    /// Finds every row before it changes any, so that it never meets its own writes.
+    /// Finds every row before it changes any, so that it never meets its own writes. But a volatile function tests each in its turn.
     pub(super) async fn modify(&mut self, modify: &Modify, execution: &Execution) -> Result<Output> {
         if modify.merge.is_some() {
             self.hear_before_row_ids(&modify.writing.stored).await?;
         }
         let (Modify { writing, source, set, merge }, arguments) = (modify, &execution.arguments);
-        let (mut batches, mut held, mut reached) = (Vec::new(), Held::default(), HashSet::default());
+        let (mut batches, mut held) = (Vec::new(), Held::default());
         let (mut written, mut edits) = (Written::default(), Vec::new());
-        let (may_repeat, mut loads, mut writes) = (may_repeat_rows(&source.source), None, 0);
+        let (may_repeat, mut loads, mut writes) = (may_repeat_rows(source), None, 0);
         self.attempt.modifies = Some(writing.stored.table.id);
         // A volatile function sees the rows before its own.
         let sets = merge.iter().flat_map(|own| &own.steps).map(|step| &step.set).chain([set]);
-        let by_rows =
-            writing.goes_by_rows() || sets.flatten().flatten().any(|(_, value)| any_call(value, &[ROUTINE]));
+        let returns_late = writing.returns_late();
+        let calls = returns_late || sets.flatten().flatten().any(|(_, value)| calls_volatile_routine(value));
         let mut found = Vec::new();
         let mut progress = self.start(source, execution, ALL).await?;
+        let by_rows = writing.goes_by_rows() || calls || progress.goes_singly;
+        if progress.goes_singly {
+            Box::pin(self.hide_from_source(&mut progress)).await?;
+        }
         loop {
             let rows = self.advance(source, execution, &mut progress, ALL).await?;
             let (is_last, mut rows) = (rows.is_none(), rows.unwrap_or_default());
             if let Some(merge) = merge {
                 rows = Box::pin(self.lease_matched((merge, writing), rows, execution)).await?;
             }
-            if by_rows {
+            if by_rows && !progress.goes_singly {
                 held.keep(std::mem::take(&mut rows), &mut found)?;
                 if is_last {
                     rows = std::mem::take(&mut found);
@@ -84,7 +89,7 @@ impl Executor<'_> {
                 let step = merge.as_ref().map(|merge| merge.step_for(&old));
                 let (set, inserts) = step.map_or((set, false), |step| (&step.set, step.inserts));
                 // A join can reach a row more than once, and it is written only the first time.
-                if may_repeat && !inserts && !reached.insert(key.clone()) {
+                if may_repeat && !inserts && !progress.reached.insert(key.clone()) {
                     if merge.is_some() {
                         return Err(written_twice("MERGE"));
                     }
@@ -97,18 +102,15 @@ impl Executor<'_> {
                     Some(_) => Some(self.updated(&settled, &old, arguments, rows_left).await?),
                     None => None,
                 };
-                let is_written = |at| inserts || set.iter().flatten().any(|(own, _)| *own == at);
-                let stored = (!inserts).then_some(&old[..]);
-                if let Some(triggers) = &writing.triggers
-                    && !self.before_row(triggers, stored, new.as_deref_mut()).await?
-                {
+                let is_named = |at| set.iter().flatten().any(|(own, _)| *own == at);
+                let both = ((!inserts).then_some(&old[..]), new.as_deref_mut());
+                if !self.ready_row(writing, both, is_named, arguments).await? {
                     continue;
                 }
-                new.iter_mut().try_for_each(|row| writing.generate(row, is_written, &arguments.context))?;
-                if let Some(triggers) = &writing.triggers {
-                    self.after_row(triggers, stored, new.as_deref()).await?;
+                let to_return = returns_late.then(|| new.as_ref().unwrap_or(&old).clone());
+                if !returns_late {
+                    self.returning(writing, new.as_ref().unwrap_or(&old), arguments, &mut written).await?;
                 }
-                self.returning(writing, new.as_ref().unwrap_or(&old), arguments, &mut written).await?;
                 new.iter_mut()
                     .chain([&mut old])
                     .for_each(|row| row.truncate(writing.stored.table.columns.len()));
@@ -116,10 +118,14 @@ impl Executor<'_> {
                 if by_rows {
                     Box::pin(self.write(writing, &std::mem::take(&mut edits), arguments)).await?;
                 }
+                if let Some(row) = to_return {
+                    Box::pin(self.returning(writing, &row, arguments, &mut written)).await?;
+                }
             }
             while edits.len() >= batch_rows() || is_last && !edits.is_empty() {
                 let count = edits.len().min(batch_rows());
                 let changes = self.changes(writing, &edits[..count], arguments)?;
+                self.queue_after(writing, &edits[..count]).await?;
                 writes += changes.in_place.len();
                 writes +=
                     changes.moves.iter().map(|moves| moves.freed.len() + moves.filled.len()).sum::<usize>();

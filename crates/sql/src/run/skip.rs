@@ -25,7 +25,7 @@ impl Closed<'_> {
     /// Whether its one stage claims rows with `SKIP LOCKED`, and its body reads only those, by their keys. They are held
     /// by then, so the two need no snapshot to agree.
     pub(super) fn writes_its_claim(&self) -> bool {
-        let [Stage { body: Body::Select(claim), result }] = &self.stages[..] else { return false };
+        let [Stage { body: Body::Select(claim), result, .. }] = &self.stages[..] else { return false };
         let skips = |(_, lock): &(_, RowLock)| lock.if_taken == IfTaken::Skip && lock.mode.keeps_row();
         let Some((claimed, _)) = claim.locked_lookup().filter(skips) else { return false };
         let (table, body) = (&claimed.stored.table, self.body.source());

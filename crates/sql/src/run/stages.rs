@@ -1,6 +1,8 @@
 //! Runs a program's stages, and then its body.
 
 mod dry_run;
+mod early;
+mod late;
 
 use std::sync::Arc;
 
@@ -9,9 +11,10 @@ use lg_query::{Effect, Results, Yields};
 use lg_syntax::ast::IfTaken;
 use lg_txn::Isolation;
 use lg_types::{Error, Result, SqlState, Timestamp};
-use lg_value::Value;
+use lg_value::{Expr, Value};
 
 use self::dry_run::{Places, leave_out};
+pub use self::late::LateStages;
 use super::query::Seen;
 use super::{ALL, Arguments, Output, Values};
 use crate::call;
@@ -63,7 +66,7 @@ impl Executor<'_> {
             for body in
                 Vec::from_iter(program.bodies().filter(|body| is_alone || matches!(body, Body::Insert(_))))
             {
-                Box::pin(self.meet_table_locks(body)).await?;
+                Box::pin(self.meet_table_locks(body, false)).await?;
             }
         }
         if !program.sources.is_empty() && program.writes_rows() {
@@ -105,7 +108,8 @@ impl Executor<'_> {
             output.map_err(|error| self.conflict_if_reached(error))
         };
         if result.is_ok() {
-            result = self.meet_table_locks(&program.body).await.and(result);
+            let stays_open = result.as_ref().is_ok_and(|output| output.more.is_some());
+            result = self.meet_table_locks(&program.body, stays_open).await.and(result);
         }
         if result.is_ok() && program.writes_rows() && self.session.txn.leases.count_grants() != grants {
             self.session.txn.rely_again(relies_since, self.attempt.acted);
@@ -150,11 +154,13 @@ impl Executor<'_> {
             && transaction.fills.is_empty()
     }
 
-    /// It may have found no row to lease only because the holder of a `LOCK TABLE` has yet to commit.
-    async fn meet_table_locks(&mut self, body: &Body) -> Result<()> {
+    /// It may have found no row to lease only because the holder of a `LOCK TABLE` has yet to commit. One that
+    /// `stays_open` must keep such a lock out until it takes its rows, even if it would not wait for them.
+    async fn meet_table_locks(&mut self, body: &Body, stays_open: bool) -> Result<()> {
         let targets = body.source().lock().into_iter().flat_map(|lock| &lock.targets);
-        let locked =
-            targets.filter(|target| target.lock.if_taken == IfTaken::Wait).map(|target| &target.stored);
+        let locked = targets
+            .filter(|target| stays_open || target.lock.if_taken == IfTaken::Wait)
+            .map(|target| &target.stored);
         for stored in Vec::from_iter(locked.chain(body.writing().map(|writing| &writing.stored))) {
             let (txn, id) = (&self.session.txn, stored.table.id);
             if !(self.attempt.wrote && (txn.relies_on_any_in(id) || txn.has_written_in(id)))
@@ -237,8 +243,20 @@ impl Executor<'_> {
         leave_out(program, unreached, execution)?;
         let has_returning =
             program.writes_ahead == 0 && stages.iter().any(|own| own.body.writing().is_some());
-        let unwritten = has_returning.then(|| self.session.txn.all_writes());
-        for (place, Stage { body, result }) in stages.into_iter().enumerate() {
+        let (mut unwritten, mut read_early) =
+            (has_returning.then(|| self.session.txn.all_writes()), Vec::new());
+        self.attempt.late_stages = None;
+        // A late stage too reads as of the statement's start.
+        if execution.seen.is_none()
+            && stages.iter().any(|own| own.late.is_some() && own.body.leaves_a_trace())
+        {
+            let sources = Vec::from_iter(bodies.iter().map(|body| body.source()));
+            execution.seen = Some(Box::pin(self.view_for(&sources, &unstaged)).await?);
+        }
+        for (place, Stage { body, result, early, late }) in stages.into_iter().enumerate() {
+            if late.is_some() {
+                continue;
+            }
             self.prepare_for_code(program, &bodies[place..], &unstaged, execution).await?;
             let writes_its_claim = program.closed().is_some_and(|own| own.writes_its_claim());
             if execution.seen.is_none() && !writes_its_claim && !self.precedes_view(body) {
@@ -247,8 +265,12 @@ impl Executor<'_> {
             self.view_before_grants(program, place, &unstaged, execution).await?;
             self.attempt.duties.turn = program.turns.get(place).copied().unwrap_or(0);
             self.session.txn.rely_again(relies_since, self.attempt.acted);
-            let rows = match body {
-                Body::Select(pipeline) => {
+            self.offer_late_stages(program, execution);
+            let rows = match (body, early) {
+                (Body::Select(pipeline), Some(early)) if !body.exprs().into_iter().any(uses_leases) => {
+                    Some(Box::pin(self.rows_made_early(pipeline, *early, execution, &mut read_early)).await?)
+                }
+                (Body::Select(pipeline), _) => {
                     let acts = || body.exprs().into_iter().any(|expr| call::effect(expr) != Effect::None);
                     let rows = match self.first_rows(pipeline, execution, wanted_of(*result)).await {
                         Err(error) if acts() => return Err(error),
@@ -257,7 +279,7 @@ impl Executor<'_> {
                     };
                     // What is read under a lease must show all that was saved before its grant. But rows that have
                     // been read already tie the statement to their snapshot.
-                    if body.exprs().into_iter().any(|expr| call::effect(expr) == Effect::Leases) {
+                    if body.exprs().into_iter().any(uses_leases) {
                         let (done, later) = bodies.split_at(place + 1);
                         let is_tied = self.session.transaction.isolation() == Isolation::ReadCommitted
                             && done.iter().any(|body| body.source().needs_snapshot());
@@ -272,28 +294,36 @@ impl Executor<'_> {
                     std::mem::take(&mut written.insert(self.run_body(body, execution).await?).rows).into(),
                 ),
             };
-            self.meet_table_locks(body).await?;
+            self.meet_table_locks(body, false).await?;
             rows.map_or(Ok(()), |rows| keep_rows(*result, rows, execution))?;
             written.take_if(|_| place < program.writes_ahead);
+            // The subqueries of `RETURNING` may then look their rows up. The write itself was free to become a load.
+            if let Some(earlier) = unwritten.take_if(|_| written.is_some()) {
+                self.session.txn.hide_writes_since(earlier);
+            }
         }
         self.prepare_for_code(program, &[&program.body], &unstaged, execution).await?;
         self.view_before_grants(program, program.stages.len(), &unstaged, execution).await?;
         self.attempt.duties.turn = program.turns.last().copied().unwrap_or(0);
         self.session.txn.rely_again(relies_since, self.attempt.acted);
-        // The subqueries of `RETURNING` may then look their rows up. The write itself was free to become a load.
-        unwritten.into_iter().for_each(|earlier| self.session.txn.hide_writes_since(earlier));
+        self.offer_late_stages(program, execution);
         let mut output = self.run_body(&program.body, execution).await?;
         // A routine takes the rows that it wants at once, and a client may never.
         let is_taken = self.session.transaction.nesting.depth > 0 && execution.arguments.wanted.is_some();
         if written.is_some() || program.writes_ahead > 0 || program.calls_routines && !is_taken {
             self.drain(&mut output).await?;
         }
+        self.check_read_early(&read_early)?;
         // The body was a write's `RETURNING`.
         if let Some(Output { command, count, .. }) = written {
             (output.command, output.count) = (command, count);
         }
         Ok(output)
     }
+}
+
+fn uses_leases(expr: &Expr) -> bool {
+    call::effect(expr) == Effect::Leases
 }
 
 /// A second row is enough to tell that there are too many.

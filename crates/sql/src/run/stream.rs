@@ -19,7 +19,7 @@ use super::skip::{Ahead, SPARE_CANDIDATES};
 use super::{BATCH_ROWS, Count, Execution, Held, Output, Values, winnow};
 use crate::driver::Executor;
 use crate::heavy::LIGHT_ROWS;
-use crate::program::{Lookup, Pipeline, Recheck, Source, Step, Target};
+use crate::program::{Lookup, Pipeline, Recheck, Source, Step, Target, Unnest};
 use crate::session::{Meanings, State};
 
 /// A demand for every row.
@@ -58,6 +58,12 @@ pub(super) struct Progress {
     misses: usize,
     /// The keys that have reached the lock, if a row may come by both an old and a new index entry.
     met: Option<HashSet<Key>>,
+    /// As [`Pipeline::calls_volatile_routine`].
+    pub goes_singly: bool,
+    /// Then rows wait here for the steps with these places. The last are the furthest on.
+    waiting: Vec<(usize, vec::IntoIter<Values>)>,
+    /// The keys that a write has dealt with. A join may reach one again.
+    pub reached: HashSet<Key>,
 }
 
 #[expect(clippy::large_enum_variant, reason = "a box would cost every lookup an allocation")]
@@ -103,11 +109,36 @@ impl Progress {
         let limits = self.windows.iter().rev().filter(|(place, _)| steps.contains(place));
         limits.fold(wanted, |wanted, (_, window)| window.demand(wanted))
     }
+
+    /// Leaves only the first of `rows`, which have come to the step at `place`.
+    fn keep_waiting(&mut self, place: usize, rows: &mut Vec<Values>) {
+        if self.goes_singly && rows.len() > 1 {
+            self.waiting.push((place, rows.split_off(1).into_iter()));
+        }
+    }
+
+    /// With the place of its step. `None` too if no such row could get past the steps before `end`.
+    fn next_waiting(&mut self, end: usize, wanted: usize) -> Option<(usize, Values)> {
+        loop {
+            let place = self.waiting.last()?.0;
+            let is_wanted = self.demand(place..end, wanted) > 0;
+            match self.waiting.last_mut()?.1.next().filter(|_| is_wanted) {
+                Some(row) => return Some((place, row)),
+                None => drop(self.waiting.pop()),
+            }
+        }
+    }
 }
 
 impl Stream {
     pub fn has_effects(&self) -> bool {
         self.pipeline.has_effects()
+    }
+
+    pub fn locks(&self, table: &lg_catalog::Table) -> bool {
+        self.pipeline
+            .lock()
+            .is_some_and(|lock| lock.targets.iter().any(|own| own.stored.table.oid == table.oid))
     }
 
     /// Whether its later rows would show what this transaction writes meanwhile.
@@ -140,10 +171,11 @@ impl Executor<'_> {
         let wanted = wanted.filter(|_| is_lazy()).unwrap_or(ALL);
         let mut progress = self.start(pipeline, execution, wanted).await?;
         // Until a row has been sent, a statement whose locks go wrong can be tried again.
-        let locks = pipeline.lock().is_some();
+        let (locks, calls) = (pipeline.lock().is_some(), progress.goes_singly);
         // A short result is complete here, and so needs no stream. A query's first rows do not wait for more.
         let in_engine = matches!(progress.origin, Origin::Query(..));
-        let suffices = |rows: usize| !locks && (rows > shrunk(LIGHT_ROWS, 1) || rows > 0 && in_engine);
+        let suffices =
+            |rows: usize| !locks && !calls && (rows > shrunk(LIGHT_ROWS, 1) || rows > 0 && in_engine);
         let rows = match self.collect(pipeline, execution, &mut progress, wanted, suffices).await {
             // A value that cannot be computed is for `FETCH` to report.
             Err(error) if is_cursor && error.state.as_str().starts_with("22") => {
@@ -195,7 +227,11 @@ impl Executor<'_> {
             let writes = |target: &Target| self.session.txn.writes_so_far(target.stored.table.id);
             *earlier = Some(lock.targets.iter().map(writes).collect());
         }
-        match &mut stream.progress.origin {
+        self.hide_from_source(&mut stream.progress).await
+    }
+
+    pub(super) async fn hide_from_source(&mut self, progress: &mut Progress) -> Result<()> {
+        match &mut progress.origin {
             Origin::Lookup(cursor) if cursor.sees_later_writes() => self.read_to_end(cursor).await,
             Origin::Head(head, _) if head.sees_later_writes() => self.hand_to_engine(head).await,
             _ => Ok(()),
@@ -221,6 +257,9 @@ impl Executor<'_> {
             ahead: Ahead::default(),
             misses: 0,
             met: None,
+            goes_singly: pipeline.calls_volatile_routine(),
+            waiting: Vec::new(),
+            reached: HashSet::default(),
         };
         for (place, step) in pipeline.steps.iter().enumerate() {
             if let Step::Limit { offset, count } = step {
@@ -383,21 +422,36 @@ impl Executor<'_> {
         let (wanted, mut rows, mut held) =
             (progress.demand(gathered..steps.len(), wanted), Vec::new(), Held::default());
         while rows.len() < wanted || wanted == 0 {
-            let mut demand = progress.demand(0..gathered, less(wanted, rows.len()));
-            if goes_row_by_row(pipeline) {
-                demand = demand.min(1);
-            }
-            if progress.misses >= winnow::patience() && (1..ALL).contains(&demand) && !progress.leased {
-                Box::pin(self.pass_hopeless(pipeline, execution, progress)).await?;
-            }
-            let batch = match self.skipping_target(pipeline, demand).filter(|_| !progress.leased) {
-                Some(target) => {
-                    Box::pin(self.take_free(pipeline, target, execution, progress, demand)).await?
+            let (first, batch) = if let Some((place, row)) =
+                progress.next_waiting(gathered, less(wanted, rows.len()))
+            {
+                self.session.venue.pause().await;
+                (place, vec![row])
+            } else {
+                let mut demand = progress.demand(0..gathered, less(wanted, rows.len()));
+                if goes_row_by_row(pipeline)
+                    || progress.goes_singly && matches!(pipeline.source, Source::Values(_))
+                {
+                    demand = demand.min(1);
                 }
-                None => self.take(pipeline, execution, progress, demand).await?,
+                if progress.misses >= winnow::patience() && (1..ALL).contains(&demand) && !progress.leased {
+                    Box::pin(self.pass_hopeless(pipeline, execution, progress)).await?;
+                }
+                let batch = match self.skipping_target(pipeline, demand).filter(|_| !progress.leased) {
+                    Some(target) => {
+                        Box::pin(self.take_free(pipeline, target, execution, progress, demand)).await?
+                    }
+                    None => self.take(pipeline, execution, progress, demand).await?,
+                };
+                let Some(mut batch) = batch else { break };
+                if progress.goes_singly {
+                    // A write between a call and the lock makes its answer stale.
+                    progress.read_by.get_or_insert_with(|| self.session.node.host.clock.now());
+                    progress.keep_waiting(pipeline.lead(), &mut batch);
+                }
+                (pipeline.lead(), batch)
             };
-            let Some(batch) = batch else { break };
-            let batch = self.pass(pipeline, pipeline.lead()..gathered, batch, execution, progress).await?;
+            let batch = self.pass(pipeline, first..gathered, batch, execution, progress).await?;
             if acquires.is_none() {
                 return Ok(Some(batch));
             }
@@ -532,6 +586,12 @@ impl Executor<'_> {
                     .iter_mut()
                     .filter(|(own, _)| *own == place)
                     .for_each(|(_, window)| window.cut(&mut rows)),
+                Step::Unnest(unnest) => {
+                    rows = self.unnest(unnest, rows, execution)?;
+                    if acquiring_step(pipeline).is_none_or(|gathered| place < gathered) {
+                        progress.keep_waiting(place + 1, &mut rows);
+                    }
+                }
                 Step::Lock(lock) if progress.leased => self.note_accepted(lock, &rows),
                 Step::Lock(lock) => {
                     for (target, earlier) in lock.targets.iter().zip(progress.earlier_writes.iter().flatten())
@@ -540,6 +600,10 @@ impl Executor<'_> {
                     }
                     if let (Some(met), [target]) = (&mut progress.met, &lock.targets[..]) {
                         rows.retain(|row| met.insert(target.stored.layout.key_of(&row[target.start..])));
+                    }
+                    if let (true, [target]) = (progress.goes_singly, &lock.targets[..]) {
+                        let key = |row: &Values| target.stored.layout.key_of(&row[target.start..]);
+                        rows.retain(|row| !progress.reached.contains(&key(row)));
                     }
                     let read_by = *progress.read_by.get_or_insert_with(|| self.session.node.host.clock.now());
                     rows = Box::pin(self.lock(lock, rows, execution, progress.seen.as_ref(), read_by)).await?
@@ -550,6 +614,23 @@ impl Executor<'_> {
         progress.misses = if has_dropped { progress.misses + 1 } else { 0 };
         // A comparison that ran out of memory had no way to say so.
         lg_memory::reserve(0).map(|()| rows)
+    }
+
+    fn unnest(
+        &self,
+        Unnest { array, kept, is_numbered }: &Unnest,
+        rows: Vec<Values>,
+        execution: &Execution,
+    ) -> Result<Vec<Values>> {
+        let (mut made, mut held) = (Vec::new(), Held::default());
+        for row in rows {
+            let Value::Array(items) = self.compute(array, execution.arguments.over(&row))? else { continue };
+            for (item, number) in items.into_iter().zip(1..) {
+                let added = [item].into_iter().chain(is_numbered.then_some(Value::Int(number)));
+                held.keep(vec![kept.iter().map(|&at| row[at].clone()).chain(added).collect()], &mut made)?;
+            }
+        }
+        Ok(made)
     }
 
     /// Reads ahead to the end of the cursors that a commit, or else a write, would disturb.

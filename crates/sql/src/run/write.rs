@@ -169,9 +169,38 @@ impl Executor<'_> {
         !allowed.is_err_and(|error| error.state == SqlState::INSUFFICIENT_PRIVILEGE)
     }
 
+    /// What every kind of write does to a row before [`Executor::write`]: it fires the `BEFORE` triggers, and then
+    /// generates columns. `is_named` tells which columns an update sets. `false` if the row is to be skipped.
+    pub(super) async fn ready_row(
+        &mut self,
+        writing: &Writing,
+        (old, mut new): (Option<&[Value]>, Option<&mut [Value]>),
+        is_named: impl Fn(usize) -> bool,
+        arguments: &Arguments,
+    ) -> Result<bool> {
+        if let Some(triggers) = &writing.triggers
+            && !self.before_row(triggers, old, new.as_deref_mut()).await?
+        {
+            return Ok(false);
+        }
+        let is_written = |at| old.is_none() || is_named(at);
+        new.map_or(Ok(()), |row| writing.generate(row, is_written, &arguments.context)).map(|()| true)
+    }
+
     pub async fn write(&mut self, writing: &Writing, edits: &[Edit], arguments: &Arguments) -> Result<()> {
         let changes = self.changes(writing, edits, arguments)?;
-        self.make_changes(writing, changes, arguments).await
+        self.make_changes(writing, changes, arguments).await?;
+        self.queue_after(writing, edits).await
+    }
+
+    /// Queues the `AFTER` triggers. Only a write that does not [go by rows](Writing::goes_by_rows) may do so early.
+    pub(super) async fn queue_after(&mut self, writing: &Writing, edits: &[Edit]) -> Result<()> {
+        if let Some(triggers) = &writing.triggers {
+            for Edit { old, new } in edits {
+                self.after_row(triggers, old.as_ref().map(|(_, row)| &row[..]), new.as_deref()).await?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn changes(

@@ -25,12 +25,14 @@ impl Session {
 }
 
 impl Executor<'_> {
+    /// For the action of a foreign key, which counts as a trigger too, as in PostgreSQL.
     pub fn acting_for(&mut self, name: &str) -> Result<Acting<'_>> {
         let (session, catalog) = (&*self.session, self.session.catalog());
         let (role, was_in_definer) =
             ((session.role.clone(), session.role_oid), session.transaction.nesting.is_in_definer);
         let dropped = || error!(INSUFFICIENT_PRIVILEGE, "role \"{name}\" has been dropped");
         self.session.act_for(catalog.role(name).ok_or_else(dropped)?);
+        self.session.transaction.nesting.trigger_depth += 1;
         Ok(Acting {
             executor: Executor { session: self.session, attempt: self.attempt },
             role,
@@ -70,5 +72,6 @@ impl Drop for Acting<'_> {
         let session = &mut *self.executor.session;
         (session.role, session.role_oid) = self.role.clone();
         session.transaction.nesting.is_in_definer = self.was_in_definer;
+        session.transaction.nesting.trigger_depth -= 1;
     }
 }

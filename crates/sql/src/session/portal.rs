@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use lg_catalog::Table;
 use lg_types::{Result, error};
 use lg_wire::Formats;
 
@@ -160,6 +161,19 @@ impl Portals {
 
     pub fn any_to_hold(&self) -> bool {
         self.named.values().any(|portal| portal.must_settle(true))
+    }
+
+    /// A cursor leases its later rows by the plan that it has, which a change of definition would outdate.
+    pub fn check_none_locks(&self, table: &Table) -> Result<()> {
+        let locks = |portal: &Portal| matches!(&portal.state, State::Running(Output { more: Some(stream), .. }) if stream.locks(table));
+        if self.named.values().chain(&self.unnamed).any(locks) {
+            let name = &table.name;
+            return Err(error!(
+                OBJECT_IN_USE,
+                "cannot change \"{name}\" because it is being used by active queries in this session"
+            ));
+        }
+        Ok(())
     }
 
     pub fn would_see_writes(&self) -> bool {

@@ -87,6 +87,9 @@ impl Binder<'_> {
 
     /// Goes from what is computed last to what is computed first.
     fn name_missed(&self, part: &mut Expr, subqueries: &Subqueries, names: &mut Vec<Expr>) {
+        if expr::as_late(part).is_some() {
+            return;
+        }
         let missed = if self.is_set_config(part) { names.clone() } else { Vec::new() };
         part.args.iter_mut().rev().for_each(|arg| self.name_missed(arg, subqueries, names));
         part.args.extend(missed);
@@ -146,6 +149,7 @@ impl Binder<'_> {
             (&Kind::External(id), [name, ..]) if self.system.tells_setting(id) => {
                 return vec![if name.is_stable() { name.clone() } else { any_name() }];
             }
+            (Kind::External(expr::ROUTINE | expr::STABLE_ROUTINE), _) => return vec![any_name()],
             _ if part.is_unread_literal() => &[],
             (Kind::Cast(_), [text]) if has_text(&text.ty) && has_dates(&part.ty) => {
                 &["timezone", "datestyle"]

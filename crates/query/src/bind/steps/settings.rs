@@ -89,7 +89,7 @@ impl Binder<'_> {
     }
 
     /// It asks the session for a fact, or may need the time zone or the order of dates.
-    fn follows_settings(&self, whole: &Expr) -> bool {
+    pub(in crate::bind) fn follows_settings(&self, whole: &Expr) -> bool {
         whole.any(&mut |part| match part.kind {
             Kind::External(id) => id != expr::ONLY_ROW && self.system.effect(id) == Effect::None,
             Kind::Cast(_) | Kind::Call(_) => part.args.iter().chain([part]).any(|own| has_dates(&own.ty)),

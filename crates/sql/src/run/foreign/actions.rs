@@ -5,7 +5,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lg_catalog::{KeyAction, Oid};
+use lg_catalog::{Catalog, KeyAction, Oid};
+use lg_query::plan::expr::calls_volatile_routine;
 use lg_query::plan::{RowLock, Triggers};
 use lg_types::{HashSet, Key, Result};
 use lg_value::{Coercion, Expr, Value, key};
@@ -23,6 +24,7 @@ struct Rule<'a> {
     action: KeyAction,
     /// For `SET DEFAULT`, those of its [`Rule::columns`].
     defaults: Vec<Expr>,
+    triggers: Option<Arc<Triggers>>,
 }
 
 /// A leased row.
@@ -70,6 +72,31 @@ impl Rule<'_> {
         self.columns().iter().enumerate().any(|(place, at)| referable.contains(at) && changes(place))
     }
 
+    fn bind_triggers(&mut self, catalog: &Catalog) -> Result<()> {
+        if !self.only_checks() && !self.link.child.triggers.is_empty() {
+            let event = if self.deletes() { lg_catalog::Event::Delete } else { lg_catalog::Event::Update };
+            let sets = |at| self.columns().contains(&at);
+            self.triggers = Vocabulary::beside(catalog).triggers(&self.link.child, &[event], sets)?;
+        }
+        Ok(())
+    }
+
+    /// Whether users' code may read the rows that it has written so far.
+    fn goes_by_rows(&self) -> bool {
+        self.triggers.as_ref().is_some_and(|own| own.go_by_rows())
+            || self.defaults.iter().any(calls_volatile_routine)
+    }
+
+    /// Whether a parent has taken the key of a later one. Their children's keys would then clash on the way.
+    fn trades_keys(&self) -> bool {
+        let keys = &self.duty.keys;
+        self.duty.event == Event::ParentUpdated
+            && self.changes_child_keys()
+            && keys
+                .values()
+                .any(|own| keys.get(&key::encode(&own.new)).is_some_and(|other| other.turn > own.turn))
+    }
+
     /// Those that it sets.
     fn columns(&self) -> &[usize] {
         let key = &self.link.key;
@@ -101,7 +128,13 @@ impl Executor<'_> {
             let catalog = self.session.catalog();
             let rules = Vec::from_iter(duties.iter().filter_map(|duty| {
                 let link = Link::of(&catalog, duty.foreign_key)?;
-                Some(Rule { duty, action: link.action_on(duty.event), link, defaults: Vec::new() })
+                Some(Rule {
+                    duty,
+                    action: link.action_on(duty.event),
+                    link,
+                    defaults: Vec::new(),
+                    triggers: None,
+                })
             }));
             match self.lease_for_actions(&rules).await {
                 Err(error) if self.outlasts_change(&error, &catalog).await? => {}
@@ -112,12 +145,13 @@ impl Executor<'_> {
             let is_brief = Vocabulary::beside(&self.session.catalog()).binds_briefly(&rule.link.child);
             self.session.venue.heavy_if(!is_brief).await;
         }
-        let triggers = self.triggers_for(&rules)?;
-        let writes = !children.is_empty() || triggers.is_some();
-        let settled = match triggers {
-            Some(triggers) => Box::pin(self.change_children_firing(&mut rules, children, triggers)).await?,
-            None if writes => self.change_children(&mut rules, children, None).await?,
-            None => HashSet::default(),
+        rules.iter_mut().try_for_each(|rule| rule.bind_triggers(&self.session.catalog()))?;
+        let fires = rules.iter().any(|rule| rule.triggers.is_some());
+        let writes = !children.is_empty() || fires;
+        let settled = match fires {
+            true => Box::pin(self.change_children_firing(&mut rules, children)).await?,
+            false if writes => self.change_children(&mut rules, children).await?,
+            false => HashSet::default(),
         };
         for rule in &rules {
             if rule.only_checks() && rule.duty.event != Event::ChildWritten {
@@ -127,32 +161,26 @@ impl Executor<'_> {
         Ok(writes)
     }
 
-    fn triggers_for(&self, rules: &[Rule<'_>]) -> Result<Option<Arc<Triggers>>> {
-        let Some(rule) = rules.first().filter(|own| !own.link.child.triggers.is_empty()) else {
-            return Ok(None);
-        };
-        let acting = |deletes| rules.iter().filter(move |own| !own.only_checks() && own.deletes() == deletes);
-        let mut events = vec![lg_catalog::Event::Update, lg_catalog::Event::Delete];
-        events.retain(|&event| acting(event == lg_catalog::Event::Delete).next().is_some());
-        let sets = |at| acting(false).any(|own| own.columns().contains(&at));
-        Vocabulary::beside(&self.session.catalog()).triggers(&rule.link.child, &events, sets)
-    }
-
     /// As in PostgreSQL, an action is the write of its table's owner.
     async fn change_children_firing(
         &mut self,
         rules: &mut [Rule<'_>],
         children: Vec<Child>,
-        triggers: Arc<Triggers>,
     ) -> Result<HashSet<Key>> {
+        let all = Vec::from_iter(rules.iter().filter_map(|rule| rule.triggers.clone()));
+        let (table, owner) = (&all[0].table, &all[0].table.access.owner);
         // The write then notices if a trigger has changed one of its rows.
-        self.session.txn.hide_writes(triggers.interrupt());
-        let outer = self.open_scope_of_action(lg_txn::Table::new(triggers.table.id, triggers.table.version));
+        self.session.txn.hide_writes(all.iter().any(|own| own.interrupt()));
+        let outer = self.open_scope_of_action(lg_txn::Table::new(table.id, table.version));
         let work = async {
-            let owner = &triggers.table.access.owner;
-            self.acting_for(owner)?.before_write(&triggers, Some(owner)).await?;
-            let settled = self.change_children(rules, children, Some(triggers.clone())).await?;
-            self.acting_for(owner)?.after_write(&triggers).await.map(|()| settled)
+            for triggers in &all {
+                self.acting_for(owner)?.before_write(triggers, Some(owner)).await?;
+            }
+            let settled = self.change_children(rules, children).await?;
+            for triggers in &all {
+                self.acting_for(owner)?.after_write(triggers).await?;
+            }
+            Ok(settled)
         };
         let settled = work.await;
         *self.scope() = outer;
@@ -185,21 +213,42 @@ impl Executor<'_> {
     async fn change_children(
         &mut self,
         rules: &mut [Rule<'_>],
-        mut children: Vec<Child>,
-        triggers: Option<Arc<Triggers>>,
+        children: Vec<Child>,
     ) -> Result<HashSet<Key>> {
         let (catalog, table) = (self.session.catalog(), rules[0].link.child.clone());
         for rule in rules.iter_mut().filter(|rule| rule.action == KeyAction::SetDefault) {
             let default = |&at: &usize| Vocabulary::beside(&catalog).default(&table, at);
             rule.defaults = rule.columns().iter().map(default).collect::<Result<_>>()?;
         }
-        let writing = Writing { triggers, ..Writing::of(Vocabulary::beside(&catalog), &table)? };
+        let mut writing = Writing::of(Vocabulary::beside(&catalog), &table)?;
         let arguments = Arguments::new(Vec::new(), self.session.context());
         self.session.venue.heavy_if(Expr::are_slow(writing.exprs())).await;
         self.session.txn.tighten_table_lock(writing.stored.storage()).await?;
+        if !rules.iter().any(Rule::goes_by_rows) || rules.iter().any(Rule::trades_keys) {
+            return self.change_together(rules, children, &mut writing, &arguments).await;
+        }
+        let with_turn = |child: Child| Ok((child.next_parent(rules)?.map(|(_, parent)| parent.turn), child));
+        let mut in_turn = children.into_iter().map(with_turn).collect::<Result<Vec<_>>>()?;
+        in_turn.sort_by_key(|(turn, _)| *turn);
+        let mut settled = HashSet::default();
+        for (_, child) in in_turn {
+            settled
+                .extend(Box::pin(self.change_together(rules, vec![child], &mut writing, &arguments)).await?);
+        }
+        Ok(settled)
+    }
 
+    /// Takes `children` through all their actions, and then writes each once.
+    async fn change_together(
+        &mut self,
+        rules: &[Rule<'_>],
+        mut children: Vec<Child>,
+        writing: &mut Writing,
+        arguments: &Arguments,
+    ) -> Result<HashSet<Key>> {
+        let table = writing.stored.table.clone();
         let mut owner = self.acting_for(&table.access.owner)?;
-        let (mut outcomes, mut number) = (Vec::new(), 0);
+        let (mut outcomes, mut fired, mut number) = (Vec::new(), Vec::new(), 0);
         while !children.is_empty() {
             let (mut edits, mut causes, all) = (Vec::new(), Vec::new(), std::mem::take(&mut children));
             for (rows_left, mut child) in (1..=all.len()).rev().zip(all) {
@@ -211,19 +260,16 @@ impl Executor<'_> {
                 };
                 let mut new = match rule.deletes() {
                     true => None,
-                    false => Some(owner.acted_on(&child.row, rule, parent, &arguments, rows_left).await?),
+                    false => Some(owner.acted_on(&child.row, rule, parent, arguments, rows_left).await?),
                 };
-                if let Some(triggers) = &writing.triggers
-                    && !owner.before_row(triggers, Some(&child.row), new.as_deref_mut()).await?
-                {
+                writing.triggers.clone_from(&rule.triggers);
+                let (both, is_named) =
+                    ((Some(&child.row[..]), new.as_deref_mut()), |at| rule.columns().contains(&at));
+                if !owner.ready_row(writing, both, is_named, arguments).await? {
                     children.push(child);
                     continue;
                 }
-                let is_written = |at| rule.columns().contains(&at);
-                new.iter_mut().try_for_each(|row| writing.generate(row, is_written, &arguments.context))?;
-                if let Some(triggers) = &writing.triggers {
-                    owner.after_row(triggers, Some(&child.row), new.as_deref()).await?;
-                }
+                fired.extend(rule.triggers.as_ref().map(|own| (own, child.row.clone(), new.clone())));
                 causes.push(parent.turn.cause);
                 let Child { key, row: old, saved, turn, mut followed } = child;
                 let saved = saved.unwrap_or_else(|| old.clone());
@@ -232,8 +278,8 @@ impl Executor<'_> {
                     edits.push(Edit { old: Some((key, old)), new: None });
                     continue;
                 };
-                owner.check(&writing, &row, &arguments)?;
-                for Rule { link, .. } in &*rules {
+                owner.check(writing, &row, arguments)?;
+                for Rule { link, .. } in rules {
                     if link.reference_in(&row)? != link.reference_in(&old)? {
                         followed.extend(
                             (rule.action == KeyAction::Cascade).then_some((link.key.oid, parent.wave)),
@@ -257,8 +303,12 @@ impl Executor<'_> {
         // An error shows only the keys that the client may read.
         drop(owner);
         // In one batch, so that they may trade keys as their parents did.
-        self.write(&writing, &outcomes, &arguments).await?;
+        writing.triggers = None;
+        self.write(writing, &outcomes, arguments).await?;
         self.attempt.duties.wave = None;
+        for (triggers, old, new) in fired {
+            self.acting_for(&table.access.owner)?.after_row(triggers, Some(&old), new.as_deref()).await?;
+        }
         Ok(outcomes.iter().flat_map(|edit| &edit.new).map(|row| writing.stored.layout.key_of(row)).collect())
     }
 

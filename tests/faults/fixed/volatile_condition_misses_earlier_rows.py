@@ -4,12 +4,13 @@ import os
 import sys
 
 import psycopg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 CONTROL = bool(os.environ.get("CONTROL"))
 LEAVE = "UPDATE doctors SET on_call = false WHERE others_on_call(id) > 0"
 
-with cluster("--memory-mib 256 --row-cache-mib 16") as c, psycopg.connect(c.url(1), autocommit=True) as db:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.connect(c.url(1), autocommit=True) as db:
     db.execute("""CREATE TABLE doctors (id int PRIMARY KEY, on_call bool);
         INSERT INTO doctors VALUES (1, true), (2, true), (3, true);
         CREATE FUNCTION others_on_call(me int) RETURNS bigint LANGUAGE plpgsql AS $$

@@ -4,10 +4,11 @@ import os
 import sys
 
 import psycopg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 CONTROL = bool(os.environ.get("CONTROL"))
-with cluster("--memory-mib 256 --row-cache-mib 16") as c, psycopg.connect(c.url(1), autocommit=True) as db:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.connect(c.url(1), autocommit=True) as db:
     db.execute(f"""CREATE TABLE orders (id int PRIMARY KEY);
         CREATE TABLE lines (id int PRIMARY KEY, order_id int {"" if CONTROL else "REFERENCES orders ON DELETE CASCADE"});
         CREATE TABLE removed_by_hand (id int);

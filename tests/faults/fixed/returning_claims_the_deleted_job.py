@@ -7,7 +7,8 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 NEXT = "SELECT id FROM jobs ORDER BY due LIMIT 1 FOR UPDATE SKIP LOCKED"
 FINISH = "DELETE FROM jobs WHERE id = 1"
@@ -29,5 +30,5 @@ async def main(c):
     return verdict([["2"]], got, got == [["2"]] or "0A000" in got)
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16 --threads 1", 6) as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     sys.exit(asyncio.run(main(c)))

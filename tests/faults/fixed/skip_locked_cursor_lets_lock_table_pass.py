@@ -8,8 +8,9 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, connect, verdict
+from lib import ask, connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 SKIP = "" if os.environ.get("CONTROL") == "1" else "SKIP LOCKED"
 SCHEMA = """
@@ -39,5 +40,5 @@ async def main(c):
     return verdict([["100"]], got, got in ([["100"]], [], "40001"))
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16 --threads 1", 6) as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     sys.exit(asyncio.run(main(c)))

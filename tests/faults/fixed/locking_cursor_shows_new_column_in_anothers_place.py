@@ -8,15 +8,16 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, connect, verdict
+from lib import ask, connect, verdict
 from pg import PgError
+from shared import shared_cluster
 
 CONTROL = os.environ.get("CONTROL") == "1"
 QUERY = "SELECT o.id, c.credit FROM orders o JOIN customers c ON c.id = o.customer ORDER BY o.id FOR UPDATE OF o SKIP LOCKED"
 
 
 async def main():
-    with cluster("--memory-mib 256 --row-cache-mib 16") as c:
+    with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
         db = await connect(c, 1)
         await db.q(
             "CREATE TABLE customers (id int PRIMARY KEY, credit int); CREATE TABLE orders (id int PRIMARY KEY, customer int)"

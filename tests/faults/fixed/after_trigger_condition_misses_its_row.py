@@ -4,12 +4,13 @@ import os
 import sys
 
 import psycopg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 CONTROL = bool(os.environ.get("CONTROL"))
 TEST = "is_overdrawn(NEW.account)"
 
-with cluster("--memory-mib 256 --row-cache-mib 16") as c, psycopg.connect(c.url(1), autocommit=True) as db:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.connect(c.url(1), autocommit=True) as db:
     db.execute(f"""CREATE TABLE entries (id int PRIMARY KEY, account int, amount int);
         CREATE TABLE alerts (entry int);
         CREATE FUNCTION is_overdrawn(wanted int) RETURNS bool LANGUAGE plpgsql AS $$

@@ -4,7 +4,8 @@ import os
 import sys
 
 import psycopg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 CONTROL = bool(os.environ.get("CONTROL"))
 V1 = "" if CONTROL else " ON DELETE SET NULL"
@@ -29,7 +30,7 @@ def answer(db, sql):
 
 
 got = []
-with cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.connect(c.url(1), autocommit=True) as db:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.connect(c.url(1), autocommit=True) as db:
     run(db, "CREATE TABLE people (id int PRIMARY KEY)")
     run(
         db,
