@@ -3,6 +3,7 @@
 - **Found by** a model that tested functions and triggers.
 - **Showed:** `SET number = next_number()` gave three rows one number.
 - **Cause:** the stable function that its body called ran at the outer statement's snapshot.
-- **Fix:** a volatile function is inlined only if no call remains in it: see [inlining](../inlining.md).
-- **Cost:** such a wrapper is called row by row, and is refused where other volatile calls are. Declaring it `STABLE` inlines it again.
-- **Test:** `inlined_volatile_function_reads_old_rows.py`.
+- **Fix:** such a function is inlined only in a statement that neither writes, leases nor acts: see [inlining](../inlining.md). The first fix never inlined it,
+  and a tester showed that views of 0.6.0 then failed, since subqueries and outer joins refuse calls.
+- **Cost:** any other statement is bound twice, and calls the function row by row. Its `RETURNING`, correlated subqueries and outer joins refuse that, unless the function is declared `STABLE`.
+- **Test:** `inlined_volatile_function_reads_old_rows.py`, and `undeclared_volatility` in `tests/clients/test_stored_calls.py`.

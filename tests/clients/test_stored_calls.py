@@ -51,6 +51,15 @@ ALTER TABLE old.t RENAME TO u ¦ ALTER TABLE old.u RENAME n TO m ¦ ALTER TABLE 
 ALTER TYPE old.e RENAME VALUE 'x' TO 'z' ¦ ALTER TYPE old.e RENAME TO kind ¦ SELECT f(5, 6)
 ALTER FUNCTION old.g RENAME TO h ¦ ALTER SEQUENCE old.s RENAME TO q ¦ ALTER FUNCTION f RENAME TO j ¦ SELECT j(5, 6)
 
+undeclared_volatility
+CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2); CREATE SEQUENCE s
+CREATE FUNCTION most() RETURNS int STABLE LANGUAGE sql AS 'SELECT max(id) FROM public.t'
+CREATE FUNCTION f(x int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN x * public.most(); END'
+CREATE FUNCTION code(at timestamptz) RETURNS bigint LANGUAGE sql AS $$ SELECT nextval('s') $$
+CREATE VIEW v AS SELECT id FROM t WHERE EXISTS (SELECT FROM t u WHERE f(u.id) = t.id) ¦ TABLE v
+SELECT id FROM t WHERE id IN (SELECT f(id) FROM t) ¦ SELECT u.id FROM t LEFT JOIN t u ON f(t.id) = u.id
+CREATE MATERIALIZED VIEW m AS TABLE v ¦ TABLE m ¦ INSERT INTO t VALUES (f(2)), (f(3)) RETURNING id, code(now())
+
 rights_in_bodies
 CREATE SCHEMA hidden; CREATE SEQUENCE hidden.s; GRANT ALL ON hidden.s TO ann; CREATE TYPE hidden.e AS ENUM ('x')
 CREATE FUNCTION hidden.one() RETURNS int LANGUAGE sql AS 'SELECT 1'

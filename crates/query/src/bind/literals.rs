@@ -1,7 +1,7 @@
 //! Dates and times in quotes. A statement reads them once, when it is prepared, by the settings and clock of that moment.
 
 use lg_types::Result;
-use lg_value::{Context, Expr, Inputs, Value};
+use lg_value::{Context, DateOrder, Expr, Inputs, Value, Zone};
 
 use super::Bound;
 use crate::plan::{Action, OnConflict, Op};
@@ -20,6 +20,15 @@ impl Literals {
 
 fn read(literal: &Expr, context: &Context) -> Result<Value> {
     literal.eval(&Inputs { row: &[], params: &[], context })
+}
+
+/// Whether this is such a literal, and some zone, order of dates or moment gives it another value than others do.
+pub(super) fn depends_on_reader(part: &Expr) -> bool {
+    const TWO_DAYS: i64 = 48 * 3_600_000_000 + 1;
+    let plain = Context::default();
+    let others = [Context { now: TWO_DAYS, ..plain }, Context { zone: Zone::Fixed(3600), ..plain }];
+    let mut others = others.into_iter().chain(DateOrder::ALL.map(|order| Context { order, ..plain }));
+    part.is_unread_literal() && others.any(|other| read(part, &other) != read(part, &plain))
 }
 
 impl Bound {

@@ -27,6 +27,7 @@ mod routine;
 mod row;
 mod select;
 mod sets;
+mod snapshots;
 mod statement;
 mod steps;
 mod subquery;
@@ -104,6 +105,7 @@ struct Binder<'a> {
     ctes: Vec<query::Cte>,
     row_names: whole_row::RowNames,
     routines: routine::Routines,
+    snapshots: snapshots::Snapshots,
     /// Extensions are built in, so this one need not ask whether, or where, one was created.
     has_all_extensions: bool,
     /// The type and the fields of each whole row so far.
@@ -242,6 +244,7 @@ impl<'a> Binder<'a> {
             ctes: Vec::new(),
             row_names: Default::default(),
             routines: Default::default(),
+            snapshots: snapshots::Snapshots::Own,
             has_all_extensions: false,
             whole_rows: Vec::new(),
             param_domains: Vec::new(),

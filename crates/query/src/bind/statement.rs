@@ -9,6 +9,7 @@ use lg_value::typing::Typer;
 use lg_value::{Kind, Type};
 
 use super::first::{FIRST_PARAM, Yields};
+use super::snapshots::Snapshots;
 use super::{Binder, Relation};
 use crate::plan::{Names, Rooted};
 use crate::{Columns, Origin, System};
@@ -38,6 +39,8 @@ pub struct Bound {
     pub type_schemas: Vec<lg_catalog::Oid>,
     /// The functions and procedures that it calls, also those that are inlined.
     pub routines: Vec<lg_catalog::Oid>,
+    /// A volatile function has been inlined though it calls a stable one.
+    pub(super) shares_snapshot: bool,
     /// What else its role must be allowed.
     pub privileges: Vec<(FullName, Privilege)>,
     pub named: super::NamedColumns,
@@ -63,16 +66,21 @@ pub enum Effort {
 impl<'a> Namespace<'a> {
     /// `params` are the declared types, `Type::Unknown` where there is none.
     pub fn statement(self, statement: &ast::Data, params: &[Type], effort: Effort) -> Result<Bound> {
-        let mut binder = Binder {
-            effort,
-            typer: Typer { params: params.into(), letters: self.catalog.letters(), ..Typer::default() },
-            with_may_write: true,
-            ..Binder::new(self)
-        };
-        binder.typer.collations.extend(self.catalog.search.variables.iter().flat_map(|own| &own.collations));
-        binder.foresee_whole_rows(statement);
-        let (relation, returns) = binder.data(statement)?;
-        binder.finish(relation, returns)
+        self.bind_by(|binder| {
+            let mut binder = Binder {
+                effort,
+                typer: Typer { params: params.into(), letters: self.catalog.letters(), ..Typer::default() },
+                with_may_write: true,
+                ..binder
+            };
+            binder
+                .typer
+                .collations
+                .extend(self.catalog.search.variables.iter().flat_map(|own| &own.collations));
+            binder.foresee_whole_rows(statement);
+            let (relation, returns) = binder.data(statement)?;
+            binder.finish(relation, returns)
+        })
     }
 
     /// As [`Typer::literals`].
@@ -85,10 +93,11 @@ impl<'a> Namespace<'a> {
 
     /// A query without parameters of its own, as a definition has it.
     pub fn query(self, query: &ast::Query) -> Result<Bound> {
-        let mut binder = Binder::new(self);
-        binder.foresee_whole_rows(query);
-        let relation = binder.query(query)?;
-        binder.finish(relation, true)
+        self.bind_by(|mut binder| {
+            binder.foresee_whole_rows(query);
+            let relation = binder.query(query)?;
+            binder.finish(relation, true)
+        })
     }
 }
 
@@ -125,6 +134,7 @@ impl Binder<'_> {
             self.system.note_failing_constant(error);
         }
         let routines = Vec::from_iter(self.routines.called.iter().map(|own| own.1));
+        let shares_snapshot = self.snapshots == Snapshots::Shared;
         if !routines.is_empty() {
             self.place_routines(&mut root.plan);
         }
@@ -169,6 +179,7 @@ impl Binder<'_> {
             relations,
             type_schemas,
             routines,
+            shares_snapshot,
             privileges,
             named,
             doubtful,

@@ -12,6 +12,8 @@ use lg_value::{Coercion, Collation, Expr, Kind, Type};
 
 use super::{Binder, MAX_DEPTH};
 use crate::bind::Clause;
+use crate::bind::literals::depends_on_reader;
+use crate::bind::snapshots::Snapshots;
 use crate::plan::expr;
 use crate::{Effect, Namespace};
 
@@ -50,20 +52,21 @@ impl Binder<'_> {
         }
         let effect_of = |id| if id == expr::STABLE_ROUTINE { Effect::None } else { self.system.effect(id) };
         let effect = Effect::of(&body.value, &effect_of);
-        // A volatile function reads at a snapshot of its own, and no other may write.
-        let needs_own_call = match routine.traits.volatility {
-            Volatility::Volatile => expr::calls_routine(&body.value),
-            _ => expr::any_call(&body.value, &[expr::ROUTINE]),
-        };
-        // An argument must not see what the body does. And only a whole call can be moved out of a subquery.
-        let is_lateral = self.level().clause == Clause::From;
-        let is_in_the_way = |arg: &Expr| {
-            !arg.is_immutable()
-                || expr::reads(arg, &if is_lateral { expr::ids([arg]) } else { self.outer_columns() })
-        };
+        // A volatile function reads at a snapshot of its own.
+        let has_own_snapshot =
+            routine.traits.volatility == Volatility::Volatile && expr::calls_stable_routine(&body.value);
+        let needs_own_call = expr::any_call(&body.value, &[expr::ROUTINE])
+            || has_own_snapshot && self.snapshots == Snapshots::Own;
+        // An argument must not see the body's settings. And only a whole call can be moved out of a subquery.
+        let configures = body
+            .value
+            .any(&mut |part| matches!(part.kind, Kind::External(id) if effect_of(id) == Effect::Configures));
+        let is_lateral = self.levels.last().is_some_and(|own| own.clause == Clause::From);
+        let around = || if is_lateral { expr::ids(args) } else { self.outer_columns() };
         if needs_own_call
             || effect == Effect::Leases
-            || effect != Effect::None && args.iter().any(is_in_the_way)
+            || configures && !args.iter().all(Expr::is_immutable)
+            || effect != Effect::None && !expr::ids(args).is_disjoint(&around())
         {
             return None;
         }
@@ -85,6 +88,9 @@ impl Binder<'_> {
         };
         if room.is_empty() || !expr::is_of_safe_size(&value) || fails_early() {
             return None;
+        }
+        if has_own_snapshot {
+            self.snapshots = Snapshots::Shared;
         }
         self.routines.called.extend(body.called.into_iter().map(|oid| (None, oid)));
         self.typer.has_passing_constant |= body.has_passing_constant;
@@ -132,6 +138,7 @@ impl Binder<'_> {
         (inner.effort, inner.weight, inner.typer.letters) = (self.effort, self.weight, self.typer.letters);
         inner.typer.collations = vec![collation; args.len()];
         inner.routines.inlining = [&self.routines.inlining[..], &[routine.oid]].concat();
+        inner.snapshots = self.snapshots;
         inner.routines.depth = self.routines.depth + 1;
         inner.routines.work = std::mem::take(&mut self.routines.work);
         // What is stored or checked must not depend on the path of whoever writes, nor on what may be dropped.
@@ -139,13 +146,13 @@ impl Binder<'_> {
         let bound =
             inner.over_row(None, IN_BODY, |inner| inner.body_as_value(&formula, ty, routine.language));
         (self.routines.work, self.weight) = (std::mem::take(&mut inner.routines.work), inner.weight);
+        self.snapshots = inner.snapshots;
         let value = bound.ok()?;
         if has_path && expr::needs_gateway(&value) || !is_stored && !inner.may_use_names_in(&formula) {
             return None;
         }
         // Nothing has spelt a body's dates so that every session reads them alike.
-        let has_passing_constant =
-            inner.typer.has_passing_constant || value.any(&mut Expr::is_unread_literal);
+        let has_passing_constant = inner.typer.has_passing_constant || value.any(&mut depends_on_reader);
         Some(Body {
             value,
             called: inner.routines.called.iter().map(|own| own.1).collect(),
