@@ -5,7 +5,7 @@
 - **Binding** checks each call, inlined or not, if it binds for a role (`System::caller`). Indexes are left out: every plan names all of a table's, and nobody sees their entries.
 - **A call** that is not inlined checks again (`Executor::check_may_call`). So a route that binds without a session can at worst compute an inlined body, which has no rights of its own and which `pg_proc` shows to all.
 
-A transaction with a snapshot takes routines whole from the latest catalog, as PostgreSQL does. Taking only their rights joined an old body to a new owner.
-A dropped routine that the snapshot's tables still name stays under another name, and is no definer. A superuser's read-only snapshot keeps its routines, since it may be a dump.
+A transaction with a snapshot keeps the routines of that snapshot, under the latest rights. A call fails with `40001` if its routine has been dropped, or has been replaced and would run with another role's rights (`Session::check_not_withdrawn`).
+Taking the latest bodies, as PostgreSQL does, was tried first. It joined new bodies to the snapshot's old views and tables, which gave answers that no state had, and put a later migration's functions into dumps.
 
 `Session::act_for` is the one way to take another role, for a frame or a foreign key's action. It also bars the settings that go by the login.

@@ -20,6 +20,9 @@ pub trait Machine: Send {
 
     fn shape(&self, ty: &VariableType) -> Result<Shape>;
 
+    /// Comes for the shape of each parameter, variable and result.
+    fn note_shape(&mut self, shape: &Shape);
+
     /// Fails if `ty` holds a row type that another transaction has changed since the call began. Rows go by position.
     fn check_current(&self, ty: &Type) -> Result<()>;
 

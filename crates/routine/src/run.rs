@@ -66,6 +66,7 @@ pub async fn run(
     returns: &Shape,
     returns_set: bool,
 ) -> Result<Value> {
+    arguments.iter().map(|own| &own.0).chain([returns]).for_each(|shape| machine.note_shape(shape));
     let checked = Vec::from_iter(
         (0..arguments.len()).filter(|&at| arguments[at].0.rules.is_some() && arguments[at].1.is_some()),
     );
@@ -244,6 +245,7 @@ impl<'a> Call<'a> {
             .first()
             .and_then(|own| own.shape.collation)
             .or(shape.collation);
+        self.machine.note_shape(&shape);
         self.cells[slot] = Cell::new(shape, Value::Null);
         let value = match default {
             Some(default) => self.evaluate(default).await?,

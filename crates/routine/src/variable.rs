@@ -102,13 +102,14 @@ impl Call<'_> {
             self.machine.check_current(&ty).and(self.machine.check_current(&given.ty))?;
         }
         let mut value = given.converted(&ty, &self.machine.context())?;
-        // A row of the very type has come from the table, and one of NULLs from a query that found none.
+        // A row of the very type has come from the table, and a NULL may be an outer join's.
         if let (Some(relation), Type::Record(fields), Value::Array(values)) =
             (shape.relation, &ty, &mut value)
             && is_other
-            && !values.iter().all(Value::is_null)
         {
-            for ((name, ty), value) in fields.names().zip(fields).zip(values) {
+            for ((name, ty), value) in
+                fields.names().zip(fields).zip(values).filter(|(_, own)| !own.is_null())
+            {
                 let rules = self.machine.field_rules(relation, &name);
                 *value = self.under(rules.as_deref(), ty, std::mem::take(value)).await?;
             }

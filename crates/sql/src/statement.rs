@@ -555,6 +555,8 @@ impl Session {
             check(relation, *privilege)?;
             catalog.check_schema(&self.role, relation.schema, Privilege::Usage)?;
         }
+        let mut routines = bound.routines.iter().filter_map(|&oid| catalog.routine_numbered(oid));
+        routines.try_for_each(|routine| self.check_not_withdrawn(routine))?;
         bound.relations.iter().try_for_each(|relation| check(relation, Privilege::Select))
     }
 

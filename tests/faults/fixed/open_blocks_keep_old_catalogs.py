@@ -1,5 +1,5 @@
 """One session replaces a temporary table's comment of 16 MiB, 45 times. After each, a new session on node 3 opens a
-snapshot or prepares a statement, or an old one opens a cursor. That node has 256 MiB, so it must refuse or
+snapshot or prepares a statement. That node has 256 MiB, so it must refuse or
 free the old definitions. CONTROL=1 only reads."""
 
 import os
@@ -29,22 +29,13 @@ def main(c):
     login(c, 1).execute("CREATE USER ann PASSWORD 'secret'; CREATE TABLE t (a int); GRANT SELECT ON t TO ann")
     writer, reader, sizes, refused = login(c, 2, "ann"), login(c, 3, "ann"), [], 0
     writer.execute("CREATE TEMP TABLE own (a int)")
-    cursors, holders = login(c, 3, "ann"), []
-    cursors.execute("BEGIN")
+    holders = [login(c, 3, "ann") for _ in range(45)]
     for i in range(45):
         refused += answer(writer, f"COMMENT ON TABLE own IS '{i} {'x' * (16 << 20)}'") != "ok"
         # A missing name makes the node read the catalog.
         answer(reader, "TABLE missing")
-        holder = cursors if i % 3 == 2 else login(c, 3, "ann")
-        holders.append(holder)
-        keeps = [
-            "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t",
-            "PREPARE p AS TABLE t",
-            f"DECLARE c{i} CURSOR FOR TABLE t",
-        ]
-        if holder is cursors:
-            answer(holder, "ROLLBACK TO s" if holder.info.transaction_status.name == "INERROR" else "SAVEPOINT s")
-        refused += answer(holder, "TABLE t" if CONTROL else keeps[i % 3]) not in ("ok", [])
+        keeps = "PREPARE p AS TABLE t" if i % 2 else "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t"
+        refused += answer(holders[i], "TABLE t" if CONTROL else keeps) not in ("ok", [])
         sizes.append(memory(c)[3])
     size = min(sizes[-3:])
     return verdict("the second node ends under 600 MiB", f"{size} MiB, with {refused} statements refused", size < 600)

@@ -307,6 +307,10 @@ impl Machine for Runner<'_> {
         }
     }
 
+    fn note_shape(&mut self, shape: &Shape) {
+        self.row_types.declared.extend(shape.relation);
+    }
+
     fn check_current(&self, ty: &Type) -> Result<()> {
         self.row_types.check(ty)
     }

@@ -138,6 +138,7 @@ impl Executor<'_> {
         returns: &Shape,
         occasion: Option<Occasion<'_>>,
     ) -> Result<Value> {
+        self.session.check_not_withdrawn(routine)?;
         let (code, may_write) =
             (self.code_of(routine).await?, self.attempt.lets_routines_write || occasion.is_some());
         let is_volatile = routine.traits.volatility == Volatility::Volatile;

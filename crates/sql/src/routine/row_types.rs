@@ -1,5 +1,6 @@
 //! The row types that have changed while a call runs (journal/row-variables.md).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lg_catalog::{Catalog, Declared, Entry, Oid};
@@ -13,7 +14,9 @@ pub struct RowTypes {
     catalog: Arc<Catalog>,
     has_moved: bool,
     /// As they were before other transactions changed them, each with its relation's name.
-    outdated: Vec<(Type, String)>,
+    outdated: Vec<(Type, Oid, String)>,
+    /// The relations that its parameters, variables and result name.
+    pub declared: BTreeSet<Oid>,
 }
 
 fn row_of(relation: Oid, catalog: &Catalog) -> Option<Type> {
@@ -25,7 +28,7 @@ fn row_of(relation: Oid, catalog: &Catalog) -> Option<Type> {
 impl RowTypes {
     /// `catalog` gave the call's arguments and result their types.
     pub fn since(catalog: Arc<Catalog>) -> RowTypes {
-        RowTypes { catalog, has_moved: false, outdated: Vec::new() }
+        RowTypes { catalog, has_moved: false, outdated: Vec::new(), declared: BTreeSet::new() }
     }
 
     /// Call after each statement.
@@ -42,14 +45,19 @@ impl RowTypes {
             // Its name may have gone to another table.
             let namesake = new.oid(&entry.full_name()).filter(|_| entry.user_type().is_none());
             if [entry.oid()].into_iter().chain(namesake).any(|oid| row_of(oid, new).as_ref() != Some(&ty)) {
-                self.outdated.push((ty, entry.name().into()));
+                self.outdated.push((ty, entry.oid(), entry.name().into()));
             }
         }
     }
 
     pub fn check(&self, ty: &Type) -> Result<()> {
-        match self.outdated.iter().find(|(old, _)| has_part(ty, old)) {
-            Some((_, name)) => {
+        // Such rows are of a table with the same columns, which has not changed.
+        let is_of_twin = |old: &Type, changed: &Oid| {
+            !self.declared.contains(changed)
+                && self.declared.iter().any(|&own| row_of(own, &self.catalog).as_ref() == Some(old))
+        };
+        match self.outdated.iter().find(|(old, oid, _)| has_part(ty, old) && !is_of_twin(old, oid)) {
+            Some((.., name)) => {
                 Err(error!(STALE_PLAN, "\"{name}\" was altered while a function used its row type"))
             }
             None => Ok(()),

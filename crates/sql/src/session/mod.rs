@@ -235,7 +235,7 @@ impl Session {
     /// Whether `error` may be due to an old `catalog`, which has now been replaced.
     pub async fn may_be_outdated(&mut self, error: &Error, catalog: &Arc<Catalog>) -> Result<bool> {
         if self.transaction.draft.is_none() && self.transaction.pinned.is_some() {
-            // Its rights and routines are the latest.
+            // Its rights are the latest.
             if error.state.class() == "42" {
                 self.confirm_rights().await?;
             }

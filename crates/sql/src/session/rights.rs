@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use lg_catalog::{Catalog, Change, Entry, Language, Routine};
+use lg_catalog::{Catalog, Change, Entry, Routine};
 use lg_mux::{Call, Lane};
 use lg_types::cluster::NodeState;
 use lg_types::{Error, NodeId, Result, SqlState, error};
@@ -54,24 +54,12 @@ fn only_adds(old: &Catalog, new: &Catalog) -> bool {
         .all(|change| change.old.is_none() && !change.new.is_some_and(|own| new.may_hide_another(own)))
 }
 
-/// The tables, views and types of `pinned`, under the roles and privileges of `latest`, and with its sequences and routines.
-/// A superuser's dump keeps the routines of its snapshot.
-fn with_rights_of(pinned: &Catalog, latest: &Catalog, is_dump: bool) -> Catalog {
-    let (mut mixed, mut gone) = (pinned.clone(), Vec::new());
+/// The tables, views, types and routines of `pinned`, under the roles and privileges of `latest`, and with its sequences.
+fn with_rights_of(pinned: &Catalog, latest: &Catalog) -> Catalog {
+    let mut mixed = pinned.clone();
     let is_pinned = |entry: &Entry| !matches!(entry, Entry::Sequence(_) | Entry::Role(_));
     for Change { oid, old, new } in pinned.changes(latest) {
         match (old, new) {
-            // A body never runs as an owner who did not have it.
-            (Some(Entry::Routine(old)), Some(Entry::Routine(new)))
-                if !is_dump || old.access.owner != new.access.owner =>
-            {
-                mixed.put(Entry::Routine(new.clone()))
-            }
-            (None, Some(new @ Entry::Routine(_))) if !is_dump => mixed.put(new.clone()),
-            (Some(Entry::Routine(old)), None) if !is_dump => gone.push(old),
-            (Some(schema @ Entry::Schema(_)), None) if !is_dump => {
-                mixed.put(schema.with_access(Default::default()))
-            }
             (Some(old), Some(new)) if is_pinned(old) => {
                 mixed.put(old.with_access(new.access().cloned().unwrap_or_default()))
             }
@@ -87,31 +75,7 @@ fn with_rights_of(pinned: &Catalog, latest: &Catalog, is_dump: bool) -> Catalog 
             _ => mixed.remove(oid),
         }
     }
-    for routine in gone {
-        mixed.remove(routine.oid);
-        if mixed.dependents(routine.oid).next().is_some() {
-            mixed.put(stand_in_for(routine));
-        }
-    }
-    // It has a type that the snapshot lacks.
-    for change in pinned.changes(latest).filter(|own| own.old.is_none()) {
-        if mixed.routine_numbered(change.oid).is_some_and(|own| !own.is_whole(&mixed)) {
-            mixed.remove(change.oid);
-        }
-    }
     mixed
-}
-
-/// For a dropped routine that a snapshot's definitions still name. It gives its name up, and lends nobody's rights.
-fn stand_in_for(dropped: &Routine) -> Routine {
-    let mut routine = dropped.clone();
-    routine.name = dropped.name.sibling(&format!("dropped function {}", dropped.oid));
-    if std::mem::take(&mut routine.traits.is_definer) {
-        routine.language = Language::PlPgSql;
-        routine.body =
-            "BEGIN RAISE serialization_failure USING MESSAGE = 'a function has been dropped'; END".into();
-    }
-    routine
 }
 
 impl Node {
@@ -273,12 +237,32 @@ impl Session {
             && let latest = &self.node.store.known().catalog
             && latest.version > *rights_version
         {
-            let is_dump = transaction.read_only
-                && latest.is_superuser(&self.activity.role)
-                && latest.is_superuser(&self.role);
-            (*pinned, *rights_version) = (Arc::new(with_rights_of(pinned, latest, is_dump)), latest.version);
+            (*pinned, *rights_version) = (Arc::new(with_rights_of(pinned, latest)), latest.version);
         }
         Ok(())
+    }
+
+    /// A snapshot keeps its routines, but has the latest rights. Those must not open a body that they were never given for.
+    pub fn check_not_withdrawn(&self, routine: &Routine) -> Result<()> {
+        let (Some((pinned, _)), None) = (&self.transaction.pinned, &self.transaction.draft) else {
+            return Ok(());
+        };
+        let latest = &self.node.store.known().catalog;
+        let is_same = |new: &Routine| {
+            (&new.body, new.language, &new.traits, &new.access.owner)
+                == (&routine.body, routine.language, &routine.traits, &routine.access.owner)
+        };
+        let lends_rights = routine.traits.is_definer || self.transaction.nesting.is_in_definer;
+        let stands = latest.routine_numbered(routine.oid).is_some_and(|new| !lends_rights || is_same(new));
+        if stands || latest.version <= pinned.version {
+            return Ok(());
+        }
+        Err(error!(
+            SERIALIZATION_FAILURE,
+            "could not serialize access: {} {} was replaced or dropped after this transaction began",
+            routine.noun(),
+            routine.name
+        ))
     }
 
     pub fn check_role(&self, catalog: &Catalog) -> Result<()> {
