@@ -31,8 +31,8 @@ pub struct Fetched {
     /// Of the state that it was read from.
     pub(crate) unflushed: u64,
     newest: Timestamp,
-    /// The snapshot that it was for, if that is from before the last load. Its state then lacks rows that no memtable has.
-    until: Option<Timestamp>,
+    /// The latest snapshot that it suits. A state from before the last load lacks rows that no memtable has.
+    until: Timestamp,
     spans: Vec<Span>,
     limit: Limit,
     /// The part of the spans that was not reached.
@@ -57,7 +57,7 @@ impl Fetch {
         }
         let (lineage, unflushed, newest) =
             ((rows.lineage, rows.adopted_at), state.unflushed, state.manifest.newest);
-        let until = Some(at).filter(|&at| at < rows.adopted_at);
+        let until = if at < rows.adopted_at { at } else { Timestamp::MAX };
         let fetched =
             Fetched { lineage, unflushed, newest, until, spans, limit, rest: None, entries: Vec::new() };
         Fetch { storage: rows.storage.clone(), runs: state.manifest.runs.clone(), fetched }
@@ -150,7 +150,7 @@ impl Fetched {
     pub(crate) fn suits(&self, rows: &Rows, at: Timestamp) -> bool {
         self.lineage == (rows.lineage, rows.adopted_at)
             && self.unflushed >= rows.kept_from
-            && (self.newest..=self.until.unwrap_or(at)).contains(&at)
+            && (self.newest..=self.until).contains(&at)
     }
 
     fn span_at(&self, key: &Key) -> Option<&Span> {
