@@ -4,6 +4,7 @@ use lg_types::Result;
 use lg_value::Value;
 
 use crate::driver::{Attempt, Executor};
+use crate::program::Body;
 use crate::run::{Arguments, Count, Output};
 use crate::statement::{Planning, Purpose};
 
@@ -41,8 +42,8 @@ impl Executor<'_> {
         let output = match planning.purpose {
             Purpose::Explain(how) => self.explain(&planning.program, how, arguments).await?,
             _ => {
-                self.attempt.lets_routines_write =
-                    planning.program.calls_routines && self.session.transaction.nesting.only_reads.is_none();
+                self.attempt.lets_routines_write = planning.program.bodies().any(Body::is_interrupted)
+                    && self.session.transaction.nesting.only_reads.is_none();
                 self.run_for_caller(planning, arguments).await?
             }
         };
