@@ -69,6 +69,9 @@ impl Cluster {
         self.seed += 1000;
         let host =
             Host::simulated(node, Duration::from_secs(1_800_000_000) + self.started.elapsed(), self.seed);
+        // Until a test activates the newest version, files are written as by 0.5.0, since those must go on opening.
+        let host =
+            host.running(lg_types::release::Release { oldest: 5, ..lg_types::release::Release::own() });
         let (net, control, tablets) =
             (self.network.start(node), self.control.join(&host), self.tablets.clone());
         net.serve(move |store, InUse { shards, .. }, responder| {
