@@ -1,5 +1,6 @@
 //! The cluster, and a client that speaks the owners' protocol directly so that it can misbehave.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use lg_tablet::protocol::*;
 use lg_tablet::{Config, Tablets};
 use lg_txn::{Gateway, Locking, Table};
 use lg_types::cluster::{Command, NodeState, TabletInfo};
+use lg_types::release::{self, Release, Version};
 use lg_types::{
     Error, Host, Key, KeyRange, Mode, NodeId, RequestId, Result, Span, SqlState, TableId, Timestamp, Token,
     TxnId,
@@ -73,6 +75,17 @@ pub fn state<T: std::fmt::Debug>(result: Result<T>) -> SqlState {
     result.unwrap_err().state
 }
 
+thread_local!(static OLDEST: Cell<Version> = const { Cell::new(release::OLDEST) });
+
+/// This test's clusters act as 0.5.0 did until [`Cluster::finalize`]. Its logs must go on opening.
+pub fn begin_at_version_5() {
+    OLDEST.set(5);
+}
+
+fn release() -> Release {
+    Release { oldest: OLDEST.get(), ..Release::own() }
+}
+
 impl Cluster {
     pub async fn start() -> Cluster {
         Cluster::with(Config::default()).await
@@ -103,8 +116,10 @@ impl Cluster {
     ) -> Cluster {
         let (network, control) = (MemoryNetwork::new(1), LocalCluster::default());
         network.set_delay(Duration::from_millis(1), Duration::from_millis(2));
-        let (host, net) =
-            (Host::simulated(CLIENT, Duration::from_secs(1_800_000_000), 0), network.start(CLIENT));
+        let (host, net) = (
+            Host::simulated(CLIENT, Duration::from_secs(1_800_000_000), 0).running(release()),
+            network.start(CLIENT),
+        );
         host.clock.set_pace(Timestamp::of_date(host.wall.now()), lg_types::YEAR);
         // The gateway sees the map through a member that takes no other part.
         let view = control.join(&Host::simulated(NodeId(98), Duration::ZERO, 0));
@@ -137,7 +152,7 @@ impl Cluster {
     /// Each node's clock is a minute behind the last one's, so nothing can lean on wall time.
     pub async fn boot(&self, node: NodeId) {
         let wall = Duration::from_secs(1_799_999_000 - 60 * u64::from(node.0)) + self.started.elapsed();
-        let host = Host::simulated(node, wall, self.host.random());
+        let host = Host::simulated(node, wall, self.host.random()).running(release());
         self.hosts.lock().push(host.clone());
         let (net, control, disk) =
             (self.network.start(node), self.control.join(&host), self.disks[&node].clone());
@@ -155,11 +170,7 @@ impl Cluster {
     }
 
     pub fn finalize(&self) {
-        self.hosts
-            .lock()
-            .iter()
-            .chain([&self.host])
-            .for_each(|host| _ = host.activate(lg_types::release::NEWEST));
+        self.hosts.lock().iter().chain([&self.host]).for_each(|host| _ = host.activate(release::NEWEST));
     }
 
     /// By the store that holds most.

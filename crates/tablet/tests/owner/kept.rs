@@ -223,6 +223,7 @@ async fn deaths_do_not_renew_a_snapshot_whose_gateway_is_silent() {
 
 #[tokio::test(start_paused = true)]
 async fn a_move_waits_for_the_gateways_next_tick() {
+    begin_at_version_5();
     for is_pinned_at_once in [true, false] {
         let c = Cluster::with(Config { split_rate: 1e9, flush_bytes: 4 << 10, ..Config::default() }).await;
         c.load(0..10, 1).await;
@@ -287,6 +288,7 @@ async fn the_segments_of_a_snapshot_leave_their_stores_and_a_successor_finds_the
 
 #[tokio::test(start_paused = true)]
 async fn old_snapshots_add_little_to_a_checkpoint_and_outlive_a_log_of_both_forms() {
+    begin_at_version_5();
     let c = Cluster::of_many_segments().await;
     let alone = c.held_log_bytes();
     let keep = async |at| c.ask(TABLE, 0, Keep { at, term: 600 * SECOND }).await.unwrap();

@@ -33,6 +33,7 @@ async fn renew(c: &Cluster, token: Token) -> Result<()> {
 
 #[tokio::test(start_paused = true)]
 async fn after_finalize_the_gateway_confirms_and_the_term_starts_again() {
+    begin_at_version_5();
     for is_finalized in [false, true] {
         let (c, token) = with_slow_owner(is_finalized).await;
         for _ in 0..50 {
