@@ -24,6 +24,7 @@ CASES = [
 ]
 # PostgreSQL hears of a change only when it next locks a table. Leasegrid must need no such step.
 LISTEN = "ann> SELECT FROM pg_am LIMIT 0"
+AGAIN = "/* again */"
 OWN = "CREATE TEMP TABLE own AS SELECT 1 AS a"
 # The last statement of each shows what the function gave.
 ROUTES = [
@@ -59,7 +60,7 @@ SETUP = """CREATE TABLE private AS SELECT 'hidden' AS v ¦ CREATE TABLE log (v t
 
 
 def steps(kind, change):
-    """Each route is in turn the first to meet the change."""
+    """Each route is in turn the first to meet the change, and then runs again in a new block."""
     old, new = (f"FUNCTION f() RETURNS text {FUNCTIONS[kind].format(word)}" for word in ("old", "new"))
     yield " ".join(SETUP.format(old=old).split())
     for route in ROUTES:
@@ -68,6 +69,7 @@ def steps(kind, change):
         yield LISTEN
         yield from (f"ann> {sql}" for sql in route)
         yield "ann> ROLLBACK"
+        yield from ("ann> BEGIN", *(f"ann> {sql} {AGAIN}" for sql in route), "ann> ROLLBACK")
         yield f"DROP FUNCTION IF EXISTS f; CREATE {old}"
 
 
@@ -80,7 +82,11 @@ def test_routes_obey_a_change(kind, change, url, postgres_url):
     # A snapshot cannot take a new body, since its tables and views are the old ones. So its block fails.
     retried = [] if change == "revoked" else [b"40001", b"25P02"]
     pairs = zip(got, expected, strict=True)
-    differences = [f"{own}, not {other[1]}" for own, other in pairs if own != other and own[1] not in retried]
+    differences = [
+        f"{sql}: {own}, not {other}"
+        for (sql, own), (_, other) in pairs
+        if own != other and not (own in retried and sql.startswith("ann> ") and AGAIN not in sql)
+    ]
     assert not differences, "\n".join(differences)
 
 

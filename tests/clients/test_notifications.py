@@ -99,11 +99,15 @@ def has_stopped(pid):
 
 
 def test_a_late_sync_does_not_time_out_a_notifying_commit(cluster):
-    with connect(cluster.urls[0]) as db:
+    with connect(cluster.urls[0]) as db, connect(cluster.urls[1]) as ear:
+        ear.execute("LISTEN late")
         db.execute("SET statement_timeout = '2s'")
         with db.pipeline():
             db.execute("SELECT pg_notify('late', '')").fetchall()
             time.sleep(2.5)
+        db.execute("RESET statement_timeout")
+        db.execute("NOTIFY late, 'end'")
+        assert heard_until_end(ear) == [("late", "")]
 
 
 def test_a_listener_whose_node_was_paused_is_disconnected_and_the_others_hear_all(own_cluster):

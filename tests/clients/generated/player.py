@@ -202,6 +202,9 @@ class Stage:
                 if got[:-1] == expected[:-1] and brief(expected).startswith("ERROR"):
                     continue
                 return None
+            if self.excuses(rehearsal.scenes[: place + 1], expected, got):
+                self.counts["refused"] += 1
+                return None
             text = transcript(story, rehearsal.scenes[: place + 1])
             for wait in self.db.execute(f"SELECT * FROM leasegrid.waits WHERE pid = {client.pid}"):
                 text += f"\n# It waits: {wait}"
@@ -212,6 +215,10 @@ class Stage:
                 ("saved",), f"{transcript(story, rehearsal.scenes)}\n# It left {saved}, not {rehearsal.world.rows}"
             )
         self.counts["whole stories"] += 1
+
+    def excuses(self, scenes, expected, got):
+        """Whether the last scene may end the story with an answer that is not the model's."""
+        return False
 
     def clear(self, clients, tables):
         """Ends what a story has left: waits first, then transactions, and then explicit leases."""

@@ -65,6 +65,8 @@ class Scene:
     lines: list
     # Errors that may come instead, and end the story, each with the reason.
     tolerated: dict = field(default_factory=dict)
+    # Some lease has ended or changed hands by now.
+    follows_loss: bool = False
 
 
 def run_message(client, step):
@@ -159,6 +161,9 @@ class Rehearsal:
         out_of_turn = answers(reversed)
         return None if out_of_turn == answers(list) else out_of_turn
 
+    def has_lost_lease(self):
+        return any(not lease.live or lease.turn for lease in self.world.leases.values())
+
     def advance(self, client, step):
         """Returns whether its message has ended."""
         waiting = self.world.waiting
@@ -166,13 +171,13 @@ class Rehearsal:
             goes_on_waiting = next(self.messages[client])
         except StopIteration as end:
             waiting[:] = [other for other in waiting if other is not client]
-            self.scenes.append(Scene(client.name, step, end.value, dict(client.tolerated)))
+            self.scenes.append(Scene(client.name, step, end.value, dict(client.tolerated), self.has_lost_lease()))
             return True
         # Nothing outside tells a second wait from the first.
         say.require(step or goes_on_waiting)
         if step:
             waiting.append(client)
-            self.scenes.append(Scene(client.name, step, WAITS, dict(client.tolerated)))
+            self.scenes.append(Scene(client.name, step, WAITS, dict(client.tolerated), self.has_lost_lease()))
         return False
 
     def check_waits(self):

@@ -3,7 +3,8 @@
 import re
 from dataclasses import replace
 
-from .player import Stage
+from .player import Stage, brief
+from .stories import WAITS
 
 DEFINITIONS = """
 CREATE FUNCTION told(sql text, args int[]) RETURNS SETOF text LANGUAGE plpgsql AS $$
@@ -49,10 +50,11 @@ class WrappingStage(Stage):
             replace(step, statements=tuple(wrapped(own, self.writes_in) for own in step.statements))
             for step in story.steps
         ]
-        mismatch = super().play(replace(story, steps=tuple(steps)), may_be_overtaken)
+        return super().play(replace(story, steps=tuple(steps)), may_be_overtaken)
+
+    def excuses(self, scenes, expected, got):
         # A cursor's function has read at once, and as if all keys of its table. So it meets more leases that are lost.
+        steps = [scene.step for scene in scenes if scene.step and scene.client == scenes[-1].client]
         has_cursor = any(own.sql.startswith("DECLARE") for step in steps for own in step.statements)
-        if mismatch and mismatch.kind[-1] in ["ERROR 40001"] + ["ERROR 55L01"] * has_cursor:
-            self.counts["refused"] += 1
-            return None
-        return mismatch
+        errors = ["ERROR 40001"] + ["ERROR 55L01"] * (has_cursor and scenes[-1].follows_loss)
+        return brief(got) in errors and (expected == WAITS or got[:-1] == expected[: len(got) - 1])

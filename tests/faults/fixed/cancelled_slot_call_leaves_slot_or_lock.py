@@ -43,12 +43,13 @@ with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.conn
         (CREATE, None, "a cancelled create left its slot"),
         (DROP, "55006", "a cancelled drop holds it"),
     ):
-        delay = 0.002
+        delay, cancels = 0.002, 0
         for _ in range(60):
             if sql == DROP:
                 state(other, CREATE)
             with psycopg.connect(c.url(2), autocommit=True) as db:
                 was_cancelled = cancelled(db, sql, delay)
+                cancels += was_cancelled
                 # The node clears up just after its answer.
                 end = time.monotonic() + 10
                 while was_cancelled and sql == CREATE and time.monotonic() < end:
@@ -59,4 +60,6 @@ with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.conn
                     break
             # It homes in on the call's second half.
             delay *= 1.15 if was_cancelled else 0.6
+        print(f"{cancels} cancels came in time for {sql}")
+        assert cancels or CONTROL
 sys.exit(verdict([], got, not got))

@@ -27,6 +27,13 @@ FEATURES = [
     "LISTEN news",
     "NOTIFY news",
     "CREATE DATABASE unicode LOCALE 'C.UTF-8'",
+    "ALTER ROLE staff REPLICATION",
+    "GRANT pg_read_all_data TO staff",
+    "CREATE TYPE early AS (a int)",
+    "CREATE TABLE early_names (name text COLLATE pg_c_utf8)",
+    "SELECT left('done' || pg_notify('a', '')::text, 4)",
+    "SELECT lower('DONE' COLLATE pg_c_utf8)",
+    "ALTER DATABASE unused LC_CTYPE 'C.UTF-8'",
 ]
 HOUR = "SELECT extract(hour FROM timestamptz '2027-01-01 12:00Z' AT TIME ZONE 'America/Vancouver')::int"
 
@@ -54,7 +61,8 @@ def start(folder, *flags):
 with tempfile.TemporaryDirectory() as folder:
     subprocess.run(["tar", "-xmzf", DATA], cwd=folder, check=True)
     try:
-        assert answer(start(folder, "--nodes", 6, "--port", PORT), SETUP) == "done"
+        url = start(folder, "--nodes", 6, "--port", PORT)
+        assert [answer(url, sql) for sql in (SETUP, "CREATE DATABASE unused")] == ["done"] * 2
         cli("down", "--dir", folder)
         url = start(folder)
         code, said = cli("finalize", "--dir", folder)
@@ -63,8 +71,9 @@ with tempfile.TemporaryDirectory() as folder:
         got = [code, names, state(url)]
         assert answer(url, "REVOKE deploy FROM staff; DROP INDEX local_times") == "done"
         got += [cli("finalize", "--dir", folder)[0], answer(url, "GRANT deploy TO staff"), state(url)]
+        got.append(answer(url, "SELECT lower('É')"))
     finally:
         cli("down", "--dir", folder)
-before = [1, ["reader is a member of deploy", "local_times"], ["0A000"] * 9 + [4]]
-expected = [*before, 0, "done", ["done"] * 9 + [5]]
+before = [1, ["reader is a member of deploy", "local_times"], ["0A000"] * (2 + len(FEATURES)) + [4]]
+expected = [*before, 0, "done", ["done"] * (2 + len(FEATURES)) + [5], "É"]
 sys.exit(verdict(expected, got, got == expected))
