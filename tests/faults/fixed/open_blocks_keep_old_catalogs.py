@@ -31,7 +31,7 @@ def main(c):
     writer.execute("CREATE TEMP TABLE own (a int)")
     holders = [login(c, 3, "ann") for _ in range(45)]
     for i in range(45):
-        refused += answer(writer, f"COMMENT ON TABLE own IS '{i} {'x' * (16 << 20)}'") != "ok"
+        assert (said := answer(writer, f"COMMENT ON TABLE own IS '{i} {'x' * (16 << 20)}'")) == "ok", said
         # A missing name makes the node read the catalog.
         answer(reader, "TABLE missing")
         keeps = "PREPARE p AS TABLE t" if i % 2 else "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t"

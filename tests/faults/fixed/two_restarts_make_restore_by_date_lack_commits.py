@@ -47,6 +47,7 @@ async def main() -> int:
         await archive_all(c, archive)
         code, said = cli("archive", "restore", "--url", c.url(1), archive, "--to", moment, "--table", "t", "--as", "u")
         print(said)
+        assert not code or "cannot tell which commits came before that date" in said, said
         got = "refused" if code else await ask(c, 1, "SELECT count(*) FROM u")
         return verdict("the 100 rows that were saved 7 s earlier, or a refusal", got, code or got == [["100"]])
 

@@ -35,7 +35,7 @@ def changes(url: str, db: psycopg.Connection, publications: str = "p") -> list[C
 
 
 def in_words(found: list[Change]) -> list[str]:
-    return [" ".join([tag, *filter(None, row.values())]) for tag, _, row in found if tag != "T"]
+    return [" ".join([tag, *(own for own in row.values() if own is not None)]) for tag, _, row in found if tag != "T"]
 
 
 def _relation(body: bytes) -> tuple[str, list[str]]:
@@ -53,4 +53,5 @@ def _row(columns: list[str], rest: bytes) -> dict[str, str | None]:
     for column in columns:
         end = 1 if rest[:1] == b"n" else 5 + int.from_bytes(rest[1:5])
         row[column], rest = rest[5:end].decode() if end > 1 else None, rest[end:]
+    assert not rest, f"values beyond the announced columns: {rest!r}"
     return row
