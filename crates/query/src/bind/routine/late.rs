@@ -1,8 +1,10 @@
 //! Subqueries that run when their value is first asked for, as in PostgreSQL, and not before the query around them.
 
+use lg_types::HashSet;
 use lg_value::{Expr, Kind};
 
 use super::{Binder, Clause};
+use crate::Effect;
 use crate::plan::{Op, Plan, Reach, Scan, expr};
 
 impl Binder<'_> {
@@ -11,6 +13,23 @@ impl Binder<'_> {
         !self.routines.called.is_empty()
             && (plan.any_expr(expr::calls_volatile_routine)
                 || plan.shared_reads().iter().any(|index| self.routines.volatile_queries.contains(index)))
+    }
+
+    /// Whether it leases, or makes a built-in call that acts. Clients count on those whether or not a row needs them.
+    pub(super) fn must_run(&self, plan: &Plan) -> bool {
+        let acts = |part: &Expr| {
+            matches!(part.kind, Kind::External(id)
+                if ![expr::ROUTINE, expr::STABLE_ROUTINE].contains(&id) && self.system.effect(id) != Effect::None)
+        };
+        let (mut plans, mut seen) = (vec![plan], HashSet::default());
+        while let Some(plan) = plans.pop() {
+            if self.leases(plan) || plan.any_expr(|own| own.any(&mut |part| acts(part))) {
+                return true;
+            }
+            let unseen = plan.shared_reads().into_iter().filter(|&index| seen.insert(index));
+            plans.extend(unseen.map(|index| &self.shared[index].plan));
+        }
+        false
     }
 
     /// Whether it matters when `plan` runs: it may act, or use a setting that an earlier call has changed.
@@ -23,7 +42,7 @@ impl Binder<'_> {
         !routines.called.is_empty()
             && (self.reaches_volatile_routine(plan) || self.is_in_list() && plan.any_expr(may_miss_setting))
             && plan.stands_alone()
-            && !self.leases(plan)
+            && !self.must_run(plan)
     }
 
     /// Whether it is binding what an outermost query returns or writes.

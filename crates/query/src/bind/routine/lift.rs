@@ -68,11 +68,18 @@ impl Binder<'_> {
     /// Each row brings the number of its side, and what the calls of that side read.
     pub(super) fn lift_from_union(&mut self, plan: &mut Plan) {
         let Plan { op: Op::Union { columns, sources }, inputs, .. } = plan else { return };
+        let Some(first) = inputs.iter().position(|input| ends_in(input, calls_volatile_routine)) else {
+            return;
+        };
+        let mut beneath = inputs.clone();
         let by_side =
-            Vec::from_iter(inputs.iter_mut().map(|input| take_calls(input, calls_volatile_routine)));
-        if by_side.iter().all(Vec::is_empty) {
+            Vec::from_iter(beneath.iter_mut().map(|input| take_calls(input, calls_volatile_routine)));
+        // What stays beneath the union comes before every lifted call, even that of an earlier side.
+        let could_tell = |own: &Expr| self.varies(own) || calls_routine(own) || self.follows_settings(own);
+        if beneath[first + 1..].iter().any(|input| input.any_expr(could_tell)) {
             return;
         }
+        *inputs = beneath;
         let (side, mut lifted) = (self.names.column("side", Type::Int8), Vec::new());
         for (mut calls, number) in by_side.into_iter().zip(0..) {
             let own = expr::compare(Comparison::Eq, side.expr(), expr::int(number));

@@ -84,6 +84,7 @@ impl Binder<'_> {
         for at in 0..links.len() {
             if is_join(&links[at])
                 && self.reaches_volatile_routine(&links[at].inputs[1])
+                && !self.must_run(&links[at].inputs[1])
                 && let Some(is_reached) = self.reaches_item(&links, at)
             {
                 self.call_only_if(&is_reached, &mut links[at].inputs[1], reads);
@@ -96,7 +97,7 @@ impl Binder<'_> {
     fn only_read_by(&self, plan: &Plan, reads: &[usize]) -> Option<usize> {
         let Op::Held(Held { source: Source::Shared(index), .. }) = plan.op else { return None };
         let is_own = reads.iter().filter(|own| **own == index).count() == 1;
-        (is_own && self.reaches_volatile_routine(plan)).then_some(index)
+        (is_own && self.reaches_volatile_routine(plan) && !self.must_run(plan)).then_some(index)
     }
 
     /// Such a query becomes part of a union's `side`, and so runs only in the turn of that.
