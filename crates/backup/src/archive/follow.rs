@@ -153,11 +153,16 @@ async fn back_up_each_chain(
     job: &Job,
     mut chains: watch::Receiver<(Timestamp, Source)>,
 ) -> Result<Infallible> {
-    let ensure_backup = async |(began, mut source): (Timestamp, Source)| {
+    let ensure_backup = async |(began, mut source): (Timestamp, Source), is_first: bool| {
         let (backups, location) = (Backups::open(&job.way.location).await?, &job.way.location);
         let newest = async { backups.read(backups.newest()?).await };
         let rounds = backups.rounds().await?;
-        let began = rounds.start_of_last_span().await?.map_or(began, |start| began.max(start));
+        // Reading every round finds the loss of a short one too, but would cost too much each time.
+        let start = match is_first {
+            true => rounds.spans().await?.last().map(|last| last.after),
+            false => rounds.start_of_last_span().await?,
+        };
+        let began = start.map_or(began, |start| began.max(start));
         let has_base = match newest.await.map(|newest| newest.contents.at) {
             Ok(at) => at >= began && !rounds.have_undone(at).await.unwrap_or(false),
             Err(_) => false,
@@ -167,10 +172,14 @@ async fn back_up_each_chain(
         }
         anyhow::Ok(())
     };
+    let mut is_first = true;
     loop {
         let chain = chains.borrow_and_update().clone();
-        match ensure_backup(chain).await {
-            Ok(()) => timeout(CHECK_BACKUP_EVERY, chains.changed()).await.unwrap_or(Ok(()))?,
+        match ensure_backup(chain, is_first).await {
+            Ok(()) => {
+                is_first = false;
+                timeout(CHECK_BACKUP_EVERY, chains.changed()).await.unwrap_or(Ok(()))?
+            }
             Err(cause) => {
                 eprintln!("The changes still need a backup: {cause:#}");
                 sleep(BACKUP_AGAIN_AFTER).await;
