@@ -302,3 +302,33 @@ A model that had not written them read these changes, and agrees with the verdic
 | `overwritten_segments_look_healthy` | `finalize` refuses 0.4.0's shared key | It replaces the key first | As strict |
 | `one_zone_of_three_stops_tablets` | 0.3.0 refused its load with `54000` | The same rows, in two statements | As strict |
 | `keyless_ids_repeat_beside_a_silent_owner` | It could pause three stores of its own tablet, and then get a true `40001` | It picks a table with none of those stores | The same checks. Not run against a build with its bug |
+
+## Changes for 0.7.0
+
+A model that had not written these changes judged them by reading. Only the mended tests were run for this review.
+
+| Test | What changed | Why | Verdict |
+|---|---|---|---|
+| `unfinalized_restart_loses_young_snapshot` | Starts from 0.6.0, not 0.5.0 | 0.5.0 cannot run beside this release | **Weaker.** The script stops all nodes, so it never mixed releases. The bug needs version 5, so its trigger is gone. **Mended:** it starts from 0.5.0 again |
+| `cancelled_slot_call_leaves_slot_or_lock` (new, then edited) | Waits up to 10 s, not 50 ms, for a cancelled slot to go | The node removes it after its answer | **Weaker.** A client that gets `57014` can still meet the slot. **Not mended:** the wait stays. The open script `cancelled_slot_outlives_its_error` has none, and fails. It now asserts that some cancel came in time |
+| `generated/wrapped.py` (new, then edited) | Accepts `55L01` in any story with a `DECLARE`, and `40001` in all | A cursor's function counts as reading all keys | **Weaker than that reason needs.** 124 of the 190 stories qualify, whoever has the cursor and whether or not a lease was lost. Rows before the error go uncompared, so it can hide a wrong row there, or a false `55L01`. It cannot hide a missing `55L01`, or a wrong answer with no error. About three stories in four must end whole. **Mended:** `55L01` passes only for a client that has declared a cursor, after some lease has ended or changed hands, and rows before either error are compared. `40001` still passes in any story |
+| `test_generated_rights.py` (new, then edited) | Four of five cases accept `40001` or `25P02` at any step | A snapshot now refuses a withdrawn function | **Weaker.** An old body's answer still fails it. But a route may now fail throughout, and none must show the new body. **Mended:** each route runs again in a new block, and must answer as PostgreSQL does. Only the older block may fail |
+| `replication_`, `role_limits_`, `triggers_and_notifications_` and `unicode_letters_wait(s)_for_finalize`, `time_zones_change_with_finalize` | Deleted, for `skipped_release_changes_nothing_before_finalize` | They mixed 0.5.0 with this release | **Weaker.** It has 9 of their 19 refusals. Two others, a role's `max_queries` and `transaction_timeout`, are no longer refused. Also gone: older databases' letters, new zone rules in open sessions and workers, and the changelog's query. **Partly mended:** it has 16 refusals, and checks an older database's letters. The two settings, the zone rules in open sessions and workers, and the changelog's query remain unchecked |
+| `migrations_through_an_upgrade`, `older_accept_loss_trusts_no_newer_node` | Deleted | The same | **Weaker.** Their checks of version 5 are moot. But nothing replaces a lease used through an upgrade and back, or the older `accept-loss` after newer nodes' changes. **Mended:** both are back, with 0.6.0, under which the new column never waits |
+| `definition_before_finalize_fails_on_old_nodes` | 0.6.0, with a view of each table in `names.txt` | The same | **Weaker: cannot fail for a new table,** now or later, since that file lists only the older release's. **Not mended,** and no test reaches the refusal in `check_released` |
+| `setting_before_finalize_locks_out_old_nodes` | 0.6.0, with every setting | The same | As strict in form. It cannot fail until a release adds a setting |
+| `slot_sends_dropped_generated_column`, and 13 scripts that had their own reader | One reader, `lib/slots.py` | Less code | 11 as strict. **Slightly weaker** for that one, `slot_omits_value_written_before_drop_column` and `truncate_swallows_inserts_of_its_transaction`: values beyond the announced columns are ignored. Their own deadlines gave way to the runner's 600 s. **Mended:** the reader refuses such values, and keeps empty strings. The deadline is still the runner's |
+| `archive_goes_on_through_an_upgrade` | 0.6.0, without the older program's refusal | 0.6.0 reads this format | As strict for this upgrade. 0.5.0's refusal is no longer checked |
+| `backup_before_finalize_recomputes_columns`, `feed_cursor_repeats_copy_on_older_node`, `logs_` and `scans_through_an_upgrade`, `older_node_and_small_dial_decline_each_other`, `removes_` and `restarted_drain_before_finalize_break(s)_cursor`, `old_backup_makes_restore_ask_for_dates` | 0.6.0 as the older release, or as a further step | Only the last release runs beside this one | As strict |
+| `upgrade_changes_views_over_pg_proc` | A full stop, and five routes | The same | As strict from 0.5.0 to this release. One view is excused on two added routes, and only the backup's has an open script. The open script `old_view_takes_new_system_column` now has both routes |
+| `upgrade_makes_members_superusers`, `finalize_leaves_zone_index_stale` | A full stop, and restores too | The same | Stricter |
+| `a_release_is_skipped_only_by_a_full_stop` | Checks the active and the finalized version, and `finalize` | They now differ | Stricter |
+| `commit_awaiting_slot_stops_notifications`, `slot_outgrows_memory_budget` | One more insert | Without it, the new code would not meet the trigger | As strict |
+| `open_blocks_keep_old_catalogs` (new, then edited) | Every round keeps a catalog, and the cursors are gone | It passed on 0.6.0 | Stricter. It no longer tries the bound on cursors. It now asserts that each long comment is accepted |
+| `rows/tests/rows/cluster.rs`, `lg_rows::Config::tiny` | Hosts still write version 5, and flushes have no limit on segments | To keep the tests' former files | As strict |
+| `slow_migration_breaks_archives_chain` | `follow` is paused over the commit, and a second change and follower come first | Both could shorten the time | Stricter |
+| `restored_rows_never_reach_subscriber`, `test_generated_replication.py`, `subscriber.py`, `promises/power.py` | An error no longer passes, and a copied disk is not synced | Their bugs are fixed | Stricter |
+| Scripts that now share a cluster | Six nodes. Some have 256 MiB for the default, or lose `--threads 1` | Time | As strict. None injects a fault or measures memory |
+| `formats/make`, `formats.rs`, `oracle/routine.rs`, five scripts' formatting | More data and checks, or none | Version 6's archive | As strict. No unit test in `src` lost a check |
+| The tests of `lg-rows`, and three of `lg-tablet` | They start their hosts at version 5 explicitly | The oldest version became 6 | As strict: the assertions are unchanged |
+| `two_restarts_make_restore_by_date_lack_commits`, `test_a_late_sync_does_not_time_out_a_notifying_commit` (both new) | The first requires the refusal's words, and the second that the notification arrives | Any failed restore passed, and the second asserted nothing | Stricter |

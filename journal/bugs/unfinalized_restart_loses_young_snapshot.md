@@ -5,4 +5,4 @@
 - **Cause:** under version 5, a gateway pinned a snapshot by a notice that a moving tablet dropped.
 - **Fix:** no node writes version 5 any more. From version 6 on, a tablet asks the gateways before it moves.
 - **Cost:** none.
-- **Test:** `tests/faults/long/unfinalized_restart_loses_young_snapshot.py`, now from 0.6.0.
+- **Test:** `tests/faults/long/unfinalized_restart_loses_young_snapshot.py`.

@@ -1,5 +1,5 @@
 """A view of 0.5.0 ($LEASEGRID_V5) names a table's column in a subquery over pg_proc, which has since gained a column of that
-name. It must give the same rows after a portable restore."""
+name. It must give the same rows after a portable restore, and after an upgrade by way of 0.6.0 ($LEASEGRID_V6)."""
 
 import asyncio
 import os
@@ -18,8 +18,14 @@ with tempfile.TemporaryDirectory() as folder:
         assert (said := asyncio.run(ask(c, 1, SCHEMA))) == [], said
         before = asyncio.run(ask(c, 1, "TABLE v"))
         assert (said := nodes.cli("backup", f"{folder}/b", "--url", c.url(1)))[0] == 0, said
-    nodes.BIN = NEW
+        for nodes.BIN in os.environ["LEASEGRID_V6"], NEW:
+            c.stop()
+            for node in c.members:
+                c.start(node)
+            assert not (problems := c.wait_healthy(60)), problems
+            assert (said := nodes.cli("finalize", "--dir", c.dir(1)))[0] == 0, said
+        got = {"by 0.6.0": asyncio.run(ask(c, 1, "TABLE v"))}
     with cluster(FLAGS, 6) as c:
         assert (said := nodes.cli("restore", f"{folder}/b", "--highest-token", 0, "--url", c.url(1)))[0] == 0, said
-        got = asyncio.run(ask(c, 1, "TABLE v"))
-sys.exit(verdict(before, got, got == before))
+        got["backup"] = asyncio.run(ask(c, 1, "TABLE v"))
+sys.exit(verdict(before, got, all(own == before for own in got.values())))
