@@ -332,3 +332,6 @@ A model that had not written these changes judged them by reading. Only the mend
 | `formats/make`, `formats.rs`, `oracle/routine.rs`, five scripts' formatting | More data and checks, or none | Version 6's archive | As strict. No unit test in `src` lost a check |
 | The tests of `lg-rows`, and three of `lg-tablet` | They start their hosts at version 5 explicitly | The oldest version became 6 | As strict: the assertions are unchanged |
 | `two_restarts_make_restore_by_date_lack_commits`, `test_a_late_sync_does_not_time_out_a_notifying_commit` (both new) | The first requires the refusal's words, and the second that the notification arrives | Any failed restore passed, and the second asserted nothing | Stricter |
+
+`jitter_evicts_each_successor` failed once in the whole check, with a broken connection. Three open scripts gave their lab the same name, and one ran beside it in another lane.
+Two such scripts side by side repeat that. A lab's name now has a hash of its script's, and no check has changed.
