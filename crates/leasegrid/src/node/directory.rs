@@ -6,11 +6,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use lg_types::release::formats;
 use ring::digest::{SHA256, digest};
-use rustix::fs::syncfs;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use super::config::Config;
+use super::found;
 use crate::secrets::{Secrets, create_private_dir, write_private};
 
 const FILE: &str = "node.toml";
@@ -97,7 +97,7 @@ pub fn claim(config: &Config, secrets: &Secrets) -> Result<File> {
     let lock = File::open(dir)?;
     lock.try_lock().map_err(|_| anyhow!("another node is running in {}", dir.display()))?;
     if lg_types::directory::contents(dir)?.iter().any(|path| path.is_dir()) {
-        sync_found_files(&lock).with_context(|| format!("cannot sync {}", dir.display()))?;
+        found::sync(dir)?;
     }
     let (id, cluster, http_addr) =
         (config.id.0, secrets.fingerprint(), config.services.control.http_addr.clone());
@@ -107,12 +107,6 @@ pub fn claim(config: &Config, secrets: &Secrets) -> Result<File> {
         fs::remove_file(dir.join(REMOVED))?;
     }
     Ok(lock)
-}
-
-/// A node vouches for the files that it starts on, and a copy of them may not have reached the device yet.
-fn sync_found_files(dir: &File) -> Result<(), Errno> {
-    // The first call also reports any earlier failure on that file system, such as the one that ended the last run.
-    syncfs(dir).or_else(|_| syncfs(dir))
 }
 
 pub fn note_removal(dir: &Path) -> Result<()> {

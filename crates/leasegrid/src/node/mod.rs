@@ -7,6 +7,7 @@ mod addresses;
 pub mod allocator;
 mod config;
 pub mod directory;
+mod found;
 mod log;
 mod memory;
 mod reload;
