@@ -2,6 +2,11 @@ import com.zaxxer.hikari.HikariDataSource;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import leasegrid.Lease;
 
@@ -24,7 +29,16 @@ public class Pooled {
         Lease.Terms impatient = new Lease.Terms(Duration.ofSeconds(9), Duration.ZERO, false);
 
         try (Lease held = new Lease(pool, usual, table, 7, "it's")) {
-            Thread.sleep(10_000);
+            // As many wait as there are connections, and for longer than its term.
+            Lease.Terms patient = new Lease.Terms(Duration.ofSeconds(9), Duration.ofSeconds(10), false);
+            Callable<Void> waiter = () -> {
+                fails("55P03", () -> new Lease(pool, patient, table, 7, "it's").close());
+                return null;
+            };
+            ExecutorService threads = Executors.newCachedThreadPool();
+            List<Future<Void>> waiters = threads.invokeAll(List.of(waiter, waiter));
+            threads.shutdown();
+            for (Future<Void> done : waiters) done.get();
             fails("55P03", () -> new Lease(pool, impatient, table, 7, "it's"));
             write(held);
             try (Connection inAutocommit = pool.getConnection()) {

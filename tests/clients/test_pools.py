@@ -134,9 +134,21 @@ def test_use_needs_a_transaction(pool, url, table):
             db.execute(f"UPDATE {table} SET n = 1 WHERE {ROW}")
 
 
-def test_a_lease_is_renewed_past_its_term(url, db, table):
-    with psycopg_pool(url) as borrow, Lease(borrow, table, KEY, **TERMS) as held:
-        assert not held.lost.wait(TERMS["ttl"] + 1)
+@pytest.mark.parametrize("cursors", [psycopg.Cursor, psycopg.ClientCursor, psycopg.RawCursor])
+def test_a_connection_may_have_any_factories(cursors, url, db, table):
+    def borrow():
+        return psycopg.connect(url, cursor_factory=cursors, row_factory=psycopg.rows.dict_row)
+
+    with Lease(borrow, table, KEY, **TERMS) as held, borrow() as lent:
+        held.use(lent)
+        lent.execute(f"UPDATE {table} SET n = 1 WHERE {ROW}")
+    assert count(db, table) == 1
+
+
+def test_a_lease_is_renewed_past_its_term_while_more_wait_than_there_are_connections(url, db, table):
+    with psycopg_pool(url) as borrow, Lease(borrow, table, KEY, **TERMS) as held, ThreadPoolExecutor(12) as waiters:
+        states = waiters.map(lambda _: state_of(Lease, borrow, table, KEY, wait=TERMS["ttl"] + 1), range(12))
+        assert set(states) == {"55P03"} and not held.lost.is_set()
         add_one(borrow, held, table)
     assert count(db, table) == 1
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -25,9 +26,13 @@ public final class Lease implements AutoCloseable {
     }
 
     private static final String LEASE_LOST = "55L01";
-    /** A node that stops or starts, a conflict, an unknown outcome, a silent owner. Class 08 is a broken connection. */
-    private static final Set<String> PASSING = Set.of("57P01", "57P03", "40001", "40003", "58000");
+    /** A broken or ended connection, a conflict, an unknown outcome, a silent owner, a lease that is still taken. */
+    private static final List<String> PASSING = List.of("08", "57P", "40001", "40003", "58000", "55P03");
     private static final long PAUSE_NANOS = 50_000_000;
+    /** Waiters share this, so that a renewal which queues behind them all for a connection is not late. */
+    private static final long TURN_NANOS = 250_000_000;
+    /** The leases that this process holds or waits for. */
+    private static final Set<Lease> OPEN = ConcurrentHashMap.newKeySet();
     private static final ExecutorService THREADS = Executors.newCachedThreadPool(work -> {
         Thread thread = new Thread(work, "leasegrid-leases");
         thread.setDaemon(true);
@@ -49,7 +54,14 @@ public final class Lease implements AutoCloseable {
         this.table = table;
         this.key = List.of(key);
         ttlNanos = terms.ttl().toNanos();
-        token = acquire(terms);
+        OPEN.add(this);
+        try {
+            token = acquire(terms);
+        } catch (Throwable error) {
+            OPEN.remove(this);
+            throw error;
+        }
+        lost.thenRun(() -> OPEN.remove(this));
         expiry = System.nanoTime() + ttlNanos;
         after(ttlNanos / 3, this::renew);
         watch();
@@ -74,6 +86,7 @@ public final class Lease implements AutoCloseable {
     @Override
     public void close() throws SQLException {
         released = true;
+        OPEN.remove(this);
         try {
             callInPool("lease_release", "?", token);
         } catch (SQLException error) {
@@ -87,7 +100,9 @@ public final class Lease implements AutoCloseable {
         String mode = terms.shared() ? "shared" : "exclusive", request = UUID.randomUUID().toString();
         long deadline = System.nanoTime() + terms.patience().toNanos();
         while (true) {
-            String wait = interval(Math.max(deadline - System.nanoTime(), 0));
+            // Keeping its place in the line keeps a connection, which another lease may need for a renewal.
+            long left = Math.max(deadline - System.nanoTime(), 0), count = OPEN.size();
+            String wait = interval(count == 1 ? left : Math.min(left, TURN_NANOS / count));
             try {
                 return (Long) callInPool("lease_acquire", rest, mode, interval(ttlNanos), wait, request);
             } catch (SQLException error) {
@@ -145,7 +160,7 @@ public final class Lease implements AutoCloseable {
 
     private static boolean isPassing(SQLException error) {
         String state = error.getSQLState();
-        return state == null || state.startsWith("08") || PASSING.contains(state);
+        return state == null || PASSING.stream().anyMatch(state::startsWith);
     }
 
     private static String interval(long nanos) {
