@@ -39,7 +39,7 @@ pub use feed::{Feed, Shape, has_one_spelling};
 pub use foreign_key::{ForeignKey, KeyAction, KeyRules, Timing};
 pub use index::{Index, IndexKey, IndexKind, Indexed, PatternClass};
 pub use lg_value::{Collation, Letters};
-pub use names::{FullName, Relation, Space, no_such_relation};
+pub use names::{FullName, Relation, Space, default_names, no_such_relation};
 pub use publication::{Joined, Operation, Publication};
 pub use role::{ADMIN, Access, Grants, PUBLIC, Privilege, READ_ALL, Role};
 pub use routine::{

@@ -8,9 +8,26 @@ use lg_types::{Error, Result, error};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Catalog, DATABASE, DATABASE_ALIAS, Database, Entry, Extension, Oid, Role, Routine, SCHEMA_OID, Schema,
-    Sequence, Table, UserType, View,
+    Catalog, DATABASE, DATABASE_ALIAS, Database, Entry, Extension, MAX_NAME_BYTES, Oid, Role, Routine,
+    SCHEMA_OID, Schema, Sequence, Table, UserType, View,
 };
+
+/// `orders_id_seq`, `orders_id_seq1` and so on, for the `parts` `orders` and `id`. Migrations count on how PostgreSQL
+/// shortens these: it cuts whichever is longer, the first part or the rest.
+pub fn default_names(parts: &[&str], suffix: &str) -> impl Iterator<Item = String> {
+    let (first, rest) = (parts[0], parts[1..].join("_"));
+    (0..).map(move |number: u32| {
+        let suffix = if number == 0 { format!("_{suffix}") } else { format!("_{suffix}{number}") };
+        let joint = if rest.is_empty() { "" } else { "_" };
+        let room = MAX_NAME_BYTES - suffix.len() - joint.len();
+        let for_rest = rest.len().min((room / 2).max(room.saturating_sub(first.len())));
+        let (first, rest) = (
+            &first[..first.floor_char_boundary(room - for_rest)],
+            &rest[..rest.floor_char_boundary(for_rest)],
+        );
+        format!("{first}{joint}{rest}{suffix}")
+    })
+}
 
 /// A name with its schema. As text, it is the name alone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -201,6 +201,12 @@ impl Table {
         self.columns.iter().position(|column| column.not_null_name.as_deref() == Some(name))
     }
 
+    /// That which a column's `NOT NULL` was given, or else has by default.
+    pub fn not_null_name(&self, column: &Column) -> String {
+        let default = || crate::default_names(&[&self.name, &column.name], "not_null").next();
+        column.not_null_name.clone().or_else(default).unwrap_or_default()
+    }
+
     pub fn key_name(&self) -> &str {
         self.primary_key.as_ref().map_or(ROW_ID, |key| &key.name)
     }

@@ -306,7 +306,7 @@ pub(super) fn check_unused(table: &Table, name: &str) -> Result<()> {
 /// No `NOT NULL` that was given no name has this one by default.
 pub(super) fn check_not_implied(table: &Table, name: &str) -> Result<()> {
     let mut unnamed = table.visible().filter(|(_, column)| column.not_null && column.not_null_name.is_none());
-    match unnamed.any(|(_, column)| name == format!("{}_{}_not_null", table.name.local, column.name)) {
+    match unnamed.any(|(_, column)| name == table.not_null_name(column)) {
         true => Err(name_is_taken(table, name)),
         false => Ok(()),
     }

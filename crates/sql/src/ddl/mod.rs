@@ -414,12 +414,7 @@ fn check_name(name: &str) -> Result<()> {
 
 /// A name such as `orders_id_seq`, with a number after it if that is taken.
 fn free_name(parts: &[&str], suffix: &str, taken: impl Fn(&str) -> bool) -> String {
-    let stem = parts.join("_");
-    let numbered = |number: u32| {
-        let suffix = if number == 0 { format!("_{suffix}") } else { format!("_{suffix}{number}") };
-        format!("{}{suffix}", &stem[..stem.floor_char_boundary(MAX_NAME_BYTES - suffix.len())])
-    };
-    (0..).map(numbered).find(|name| !taken(name)).unwrap_or_default()
+    lg_catalog::default_names(parts, suffix).find(|name| !taken(name)).unwrap_or_default()
 }
 
 impl<'a> Editor<'a> {
