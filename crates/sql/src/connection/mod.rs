@@ -347,6 +347,9 @@ impl Connection {
         lg_types::warrant::discard();
         self.session.txn.statement_failed().await;
         self.session.fail().await;
+        if self.session.unfinished_slot.is_some() {
+            error = Box::pin(self.session.remove_unfinished_slot()).await.err().unwrap_or(error);
+        }
         self.send_notices();
         self.writer.report_in(schema.as_deref(), Severity::Error, &error);
         if self.skipping { self.flush().await } else { Ok(()) }

@@ -17,7 +17,7 @@ use lg_types::{PgLsn, Result, error};
 
 pub use self::leaving::await_slots;
 pub use self::sendable::check_can_be_sent;
-pub use self::slot::{Exported, Progress, SLOTS, slots};
+pub use self::slot::{Exported, Progress, SLOTS, Unfinished, slots};
 pub use self::stream::{Piece, Request, Stream};
 pub use self::tail::{drop_unfit_tail, keep_tail};
 use crate::server::Node;

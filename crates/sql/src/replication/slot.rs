@@ -101,7 +101,7 @@ async fn drop_unless(
 }
 
 /// A slot that is being made, by its name and time. It goes again if that fails or is cancelled.
-struct Unfinished(Arc<Node>, Option<(String, Timestamp)>);
+pub struct Unfinished(Arc<Node>, Option<(String, Timestamp)>);
 
 impl Unfinished {
     fn remove(&mut self) -> Option<JoinHandle<Result<()>>> {
@@ -156,7 +156,7 @@ impl Session {
         // A table that leaves waits only for the slots that it sees, so the row must be older than the snapshot.
         let (first, _) = self.slot_from_now(name, SnapshotUse::Nothing).await?;
         let (gateway, created) = (self.node.gateway.clone(), first.created);
-        let mut unfinished = Unfinished(self.node.clone(), Some((name.into(), created)));
+        self.unfinished_slot = Some(Unfinished(self.node.clone(), Some((name.into(), created))).into());
         let begun = async {
             Slot::update(&gateway, name, |old| match old {
                 Some(_) => Err(error!(DUPLICATE_OBJECT, "replication slot \"{name}\" already exists")),
@@ -166,12 +166,18 @@ impl Session {
             self.begin_slot(name, created, snapshot).await
         };
         let begun = begun.await;
-        if begun.is_ok() {
-            unfinished.1 = None;
-        } else if let Some(removal) = unfinished.remove() {
-            removal.await.map_err(Error::internal)??;
+        if let (Ok(_), Some(finished)) = (&begun, &mut self.unfinished_slot) {
+            finished.1 = None;
         }
-        begun
+        self.remove_unfinished_slot().await.and(begun)
+    }
+
+    /// Call before a client hears of an error, since a cancel drops [`Session::create_slot`] halfway.
+    pub async fn remove_unfinished_slot(&mut self) -> Result<()> {
+        match self.unfinished_slot.take().and_then(|mut own| own.remove()) {
+            Some(removal) => removal.await.map_err(Error::internal)?,
+            None => Ok(()),
+        }
     }
 
     /// Moves a new slot on to its snapshot.

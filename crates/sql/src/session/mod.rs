@@ -77,6 +77,7 @@ pub struct Session {
     pub is_replication: bool,
     /// That of the slot which its last command made.
     pub slot_snapshot: Option<Box<crate::replication::Exported>>,
+    pub unfinished_slot: Option<Box<crate::replication::Unfinished>>,
     pub listener: Option<Box<crate::notify::Listener>>,
     query_place: Arc<lg_query::SessionPlace>,
     /// Still to be sent.
@@ -114,6 +115,7 @@ impl Session {
             feed: None,
             is_replication: false,
             slot_snapshot: None,
+            unfinished_slot: None,
             listener: None,
             query_place: Default::default(),
             notices: Vec::new(),
