@@ -36,6 +36,19 @@ MIGRATIONS = [
         AS_POSTGRESQL,
     ),
     (EVERYTHING, f"{INSERT}; ALTER TABLE t DROP v; UPDATE t SET n = 5", ["U t id=1 v=a n=5", "I t id=2 v=b n=5"]),
+    (EVERYTHING, f"{INSERT}; ALTER TABLE t DROP v; INSERT INTO t VALUES (3, 0)", AS_POSTGRESQL),
+    (EVERYTHING, "UPDATE t SET v = NULL; ALTER TABLE t DROP v; INSERT INTO t VALUES (3, 0)", AS_POSTGRESQL),
+    (
+        EVERYTHING,
+        f"{INSERT}; ALTER TABLE t DROP v, ADD v int; INSERT INTO t VALUES (3, 0, 7), (4, 0, NULL)",
+        AS_POSTGRESQL,
+    ),
+    (EVERYTHING, f"{INSERT}; ALTER TABLE t DROP v; INSERT INTO t VALUES (3, 0); TRUNCATE t", AS_POSTGRESQL),
+    (
+        EVERYTHING,
+        f"{INSERT}; ALTER TABLE t DROP v, ADD v int DEFAULT 7; UPDATE t SET n = 5 WHERE id = 1",
+        ["U t id=1 n=5 v=7", "I t id=2 v=b n=0"],
+    ),
     (EVERYTHING, f"UPDATE t SET n = 1; ALTER TABLE t ADD w int; ALTER TABLE t DROP w; {INSERT}", AS_POSTGRESQL),
     (
         EVERYTHING,

@@ -5,7 +5,7 @@ use lg_txn::WritesSoFar;
 use lg_types::TableId;
 
 use super::{Draft, Editor};
-use crate::feed::Note;
+use crate::feed::{Note, Written};
 
 pub struct Step {
     table: Oid,
@@ -147,9 +147,9 @@ impl Steps<'_> {
         self.has_move(Mover::Truncation) || storage.any(|id| self.has_written(id))
     }
 
-    /// The one shape in which all writes to `storage` can be sent: that of the last, with any column that earlier ones had.
+    /// `None` if something was renamed between the writes to `storage`.
     /// `present` is the shape that it has now, if it is still in use.
-    fn shape_of_writes(&self, storage: TableId, present: Option<Shape>) -> Option<Shape> {
+    fn shape_of_writes(&self, storage: TableId, present: Option<Shape>) -> Option<Written> {
         let reshapes = self.all.iter().filter_map(|action| match action {
             Action::Reshape(shape, writes) if shape.storage == storage => Some((&**shape, writes)),
             _ => None,
@@ -157,7 +157,7 @@ impl Steps<'_> {
         let writes = self.txn.writes_so_far(storage);
         let mut written = Vec::from_iter(reshapes.chain(present.as_ref().map(|shape| (shape, &writes))));
         written.dedup_by_key(|(_, writes)| *writes);
-        let mut last = written.pop()?.0.clone();
+        let (mut last, mut dropped) = (written.pop()?.0.clone(), Vec::new());
         for (shape, writes) in written.into_iter().rev() {
             if (&shape.schema, &shape.name) != (&last.schema, &last.name) {
                 return None;
@@ -166,18 +166,19 @@ impl Steps<'_> {
             for (at, column) in
                 shape.columns.iter().enumerate().filter(|(_, own)| !own.hidden && !writes.is_empty())
             {
-                if !last.columns[at].hidden && last.columns[at].name != column.name {
-                    return None;
-                } else if last.columns.iter().all(|own| own.name != column.name) {
+                if last.columns[at].hidden {
                     last.columns[at] = column.clone();
+                    dropped.push(at);
+                } else if last.columns[at].name != column.name {
+                    return None;
                 }
             }
         }
-        Some(last)
+        Some(Written { shape: last, dropped })
     }
 
     /// For the storage that the table had before the transaction, if it has left writes there.
-    fn shape_of_earlier_writes(&self) -> Option<Shape> {
+    fn shape_of_earlier_writes(&self) -> Option<Written> {
         let storage = self.old?.id;
         self.shape_of_writes(storage, None)
             .filter(|_| self.has_written(storage) && self.moves().next().is_some())
@@ -191,7 +192,8 @@ impl Steps<'_> {
         sends: impl Fn(Operation) -> bool,
     ) -> Option<&'static str> {
         let leaves_writes = |(_, [from, _]): (Mover, [TableId; 2])| {
-            self.has_written(from) && self.shape_of_earlier_writes().is_none_or(|own| own.storage != from)
+            self.has_written(from)
+                && self.shape_of_earlier_writes().is_none_or(|own| own.shape.storage != from)
         };
         if self.all.is_empty() {
             None
@@ -226,7 +228,7 @@ impl Steps<'_> {
             is_copy: old.is_some() && has_moved && !self.has_move(Mover::Truncation),
             ends_feeds: old.is_some_and(Table::has_feeds) && !new.has_feeds(),
             earlier: self.shape_of_earlier_writes().filter(|_| has_moved),
-            shape: self.shape_of_writes(new.id, Some(present.clone())).filter(|own| own != present),
+            shape: self.shape_of_writes(new.id, Some(present.clone())).filter(|own| own.shape != *present),
         }
     }
 }

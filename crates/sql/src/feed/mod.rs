@@ -19,7 +19,7 @@ pub use self::cursor::Place;
 use self::cursor::{Cursor, SnapshotPlace};
 use self::envelope::Lines;
 pub use self::follower::{Follower, followed, shape_is_gone};
-pub use self::note::Note;
+pub use self::note::{Note, Written};
 use crate::server::Node;
 
 /// A page ends with the first transaction that passes this size, or inside one at twice that.

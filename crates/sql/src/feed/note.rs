@@ -19,9 +19,29 @@ pub struct Note {
     /// Its `keep_changes` was reset, so only slots may go on.
     pub ends_feeds: bool,
     /// The shape of the transaction's writes to the old storage, if there are any.
-    pub earlier: Option<Shape>,
+    pub earlier: Option<Written>,
     /// The shape of its other changes, if the table has left that since.
-    pub shape: Option<Shape>,
+    pub shape: Option<Written>,
+}
+
+/// How to read all that one transaction has written to one storage.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Written {
+    /// That of its last write, with any column that earlier ones had. So two may have one name.
+    pub shape: Shape,
+    /// The positions of those that it dropped between its writes.
+    pub dropped: Vec<usize>,
+}
+
+impl Written {
+    /// Whether a row had the column `at` when it was written. A row has a value for each column that its table had ever
+    /// had by then: an update keeps those of dropped ones, and an insert leaves them NULL.
+    pub fn has_column(&self, at: usize, row: &[Value], is_inserted: bool) -> bool {
+        let columns = &self.shape.columns;
+        let namesakes = (0..columns.len()).filter(|&own| columns[own].name == columns[at].name);
+        namesakes.reduce(|earlier, later| if later < row.len() { later } else { earlier }) == Some(at)
+            && !(is_inserted && self.dropped.contains(&at) && row.get(at).is_some_and(Value::is_null))
+    }
 }
 
 impl Note {

@@ -130,7 +130,7 @@ impl Source {
     }
 
     fn shape(&self) -> &Shape {
-        self.note.shape.as_ref().unwrap_or(&self.follower.envelope.shape)
+        self.note.shape.as_ref().map_or(&self.follower.envelope.shape, |own| &own.shape)
     }
 
     /// Subscribers compute generated columns for themselves.
@@ -155,11 +155,27 @@ impl Source {
 
     /// Tells the client of the table's columns, if it needs that.
     pub fn describe(&mut self, node: &Node, sink: &mut Sink, transaction: &mut Transaction) {
-        if self.told.is_some() {
+        self.describe_row(node, sink, transaction, &[], false);
+    }
+
+    fn describe_row(
+        &mut self,
+        node: &Node,
+        sink: &mut Sink,
+        transaction: &mut Transaction,
+        row: &[Value],
+        is_inserted: bool,
+    ) {
+        let varying = self.note.shape.as_ref().filter(|own| !own.dropped.is_empty());
+        if self.told.is_some() && varying.is_none() {
             return;
         }
-        let (has_identity, told) = (self.has_identity(node), self.columns(node));
-        let (oid, shape) = (self.follower.oid, self.shape());
+        let mut told = self.columns(node);
+        told.retain(|(at, _)| varying.is_none_or(|own| own.has_column(*at, row, is_inserted)));
+        if self.told.as_ref() == Some(&told) {
+            return;
+        }
+        let (has_identity, oid, shape) = (self.has_identity(node), self.follower.oid, self.shape());
         let columns = told.iter().map(|(at, own)| Column {
             name: &own.name,
             is_key: has_identity && shape.key.contains(at),
@@ -273,9 +289,7 @@ impl Source {
             if !self.sends(&[operation]) {
                 continue;
             }
-            self.describe(node, sink, transaction);
-            let (shape, told) = (self.shape(), self.told.as_deref().unwrap_or_default());
-            let mut values = Vec::new();
+            let (shape, mut values) = (self.shape(), Vec::new());
             match Remark::row(change.row.clone()) {
                 Some(row) => values = row.decode()?,
                 None => {
@@ -286,6 +300,10 @@ impl Source {
                     }
                 }
             }
+            let is_inserted =
+                change.had_row == Some(false) || Remark::of(&change.row) == Some(Remark::Refills);
+            self.describe_row(node, sink, transaction, &values, is_inserted);
+            let (shape, told) = (self.shape(), self.told.as_deref().unwrap_or_default());
             let values = told.iter().map(|(at, column)| {
                 Some((values.get(*at).unwrap_or(&column.missing), &column.ty)).filter(|(value, _)| {
                     !value.is_null() && (operation != Operation::Delete || shape.key.contains(at))
