@@ -115,4 +115,4 @@ Below, `JOB` is `--rate 50000 --seconds 15 --skip-joins-alone`. The floor's rate
 **Sizes.** A row has 310 bytes of values and 174 of shards, so 5.8 billion would pass 1 TB. There is a segment for about each `segment-kib` × 2.9 rows, and the table gets
 √(bytes of values × nodes ÷ (0.4 × `split-kib` × 1,024)) tablets. Once the file `watch` shows only a few slow loads, cancel them, and give the same `--history` again with the URLs of sound nodes.
 
-Commit `bcb1e00f` has the first rehearsal's probes as a patch, and `probes/table.py`, which makes its table from the results.
+The [probes](where-the-time-goes.md#method) make a table of any of these jobs.

@@ -76,6 +76,7 @@ impl Rounds {
     pub fn saved(&mut self, departure: &Departure, now: Instant) {
         self.abandon(departure);
         let (took, bearable) = (now - departure.at, 2 * self.lone_save.unwrap_or_default() + QUEUE);
+        tracing::trace!(target: "probe::stage", stage = "save", micros = took.as_micros());
         let since_last = self.last_save.replace(now).map_or(took, |last| took.min(now - last));
         if departure.in_flight <= LONE_BYTES {
             self.lone_save = Some(self.lone_save.map_or(took, |usual| (usual + took.min(2 * bearable)) / 2));

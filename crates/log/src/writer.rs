@@ -221,6 +221,8 @@ impl Writer {
         let answered = answer.and_then(|refusals| {
             let (parts, took) = channel.answered(serial, now).ok_or(Trouble::LostRequest)?;
             self.patience[kind as usize].observe(took);
+            let stage = if kind == Kind::Append { "append" } else { "confirmation" };
+            tracing::trace!(target: "probe::stage", stage, micros = took.as_micros());
             if kind == Kind::Confirm && !link.is_local {
                 self.departures.observe(took, now);
             }

@@ -164,6 +164,7 @@ impl Drop for OpenSite {
     fn drop(&mut self) {
         self.0.engine.sites.lock().remove(&self.0.id);
         self.0.ended.cancel();
+        self.0.probe("ended");
         // The gateway's tasks outlive each of their statement's runs.
         if self.0.statement.is_none() {
             self.0.tasks.cancel();
@@ -226,6 +227,11 @@ impl Site {
         OpenSite(site)
     }
 
+    /// Logs that a phase is over here, if the probes are on: see journal/where-the-time-goes.md.
+    pub fn probe(&self, phase: impl std::fmt::Display) {
+        tracing::trace!(target: "probe::phase", run = self.id.run.0, site = self.id.index, %phase);
+    }
+
     /// Call it before the start.
     pub fn expect_deals(&self, slots: &[usize]) {
         slots.iter().for_each(|&slot| self.scans[slot].feed.expect());
@@ -233,6 +239,7 @@ impl Site {
 
     /// Starts every fragment that runs here and ends in an exchange.
     pub fn start(self: &Arc<Self>) -> Result<()> {
+        self.probe("started");
         let workers: Vec<_> =
             self.roster.workers_at(self.id.index).map(|index| Worker { site: self.clone(), index }).collect();
         let is_here = |node: &Plan| node.spread == (self.id.index > 0);

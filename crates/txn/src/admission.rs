@@ -79,6 +79,7 @@ impl Admission {
             place.at_owner = Some(own.enter(&mut since, || request.probe()).await?);
             self.common.admitted.fetch_add(1, Relaxed);
         }
+        tracing::trace!(target: "probe::stage", stage = "admission", micros = since.map(|since| since.elapsed().as_micros()));
         Ok(place)
     }
 }

@@ -356,6 +356,15 @@ impl Gateway {
             Err(cause) => return retry.after_loss(cause, is_only_copy).map(|()| None),
         };
         self.host.clock.observe(clock);
+        tracing::trace!(
+            target: "probe::stage",
+            stage = match retry.route {
+                Route { lane: Lane::Lease, .. } => "call_renewal",
+                Route { saves: true, .. } => "call_write",
+                _ => "call_other",
+            },
+            micros = retry.first_sent.map(|sent| sent.elapsed().as_micros()),
+        );
         // An owner that has been deposed may have missed a change of rights.
         let is_unconfirmed = |answer| {
             O::METHOD == Peek::METHOD && news::page_of(answer).is_some_and(|page| !page.rows.is_empty())

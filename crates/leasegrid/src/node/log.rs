@@ -7,6 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::prelude::*;
+
+use super::probes::Stages;
 
 /// Further lines are left out.
 const MAX_UNWRITTEN: usize = 4096;
@@ -47,7 +50,11 @@ pub fn start() -> Result<()> {
         }
     })?;
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(move || Queue(queue.clone()));
-    log.with_ansi(io::stderr().is_terminal()).log_internal_errors(false).init();
+    log.with_ansi(io::stderr().is_terminal())
+        .log_internal_errors(false)
+        .finish()
+        .with(Stages::default())
+        .init();
     Ok(())
 }
 

@@ -10,6 +10,7 @@ pub mod directory;
 mod found;
 mod log;
 mod memory;
+mod probes;
 mod reload;
 mod resident;
 

@@ -131,7 +131,8 @@ pub fn produce(
             producer.load(splitter.drain()?, &mut loads).await?;
             producer.deal(&mut loads, true).await?;
         }
-        producer.finish().await
+        let (site, number) = (producer.worker.site.clone(), producer.number);
+        producer.finish().await.inspect(|()| site.probe(format_args!("sent_{number}")))
     })
 }
 

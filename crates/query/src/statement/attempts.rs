@@ -156,6 +156,7 @@ impl Statement {
         venue: Venue,
         first_run: Option<Instant>,
     ) -> Result<Attempt> {
+        let began = Instant::now();
         let unguarded = self.unguarded(&self.part.root, &goal.root.plan, goal.doubts).await?;
         let (root, names) = unguarded.unwrap_or_else(|| (goal.root.clone(), self.names()));
         let mut staged = self.stage_at(venue, root.clone(), names.clone(), false).await?;
@@ -163,6 +164,7 @@ impl Statement {
             staged = self.stage_at(venue, root, names, false).await?;
         }
         let run = Run::launch(self, staged, true).await?;
+        run.site.0.probe(format_args!("launched_after_{}", began.elapsed().as_micros()));
         let wasted = first_run.map_or(Duration::ZERO, |began| began.elapsed());
         let stragglers = straggler::watch(run.site.0.clone(), self.avoided.lock().len(), wasted).boxed();
         Ok(Attempt { run, owed: goal.receipts.owed(), stragglers })

@@ -232,8 +232,14 @@ impl Node {
         let host = self.host.clone();
         let heard = host.clock.hear(request.clock);
         let is_saved = saves(&request.op);
-        let reply =
-            move |result| guests::reply(responder, Response { clock: host.clock.latest(), result }, is_saved);
+        let came = tracing::enabled!(target: "probe::stage", tracing::Level::TRACE).then(Instant::now);
+        let reply = move |result| {
+            if let Some(came) = came {
+                let stage = if is_saved { "owner_write" } else { "owner_other" };
+                tracing::trace!(target: "probe::stage", stage, micros = came.elapsed().as_micros());
+            }
+            guests::reply(responder, Response { clock: host.clock.latest(), result }, is_saved)
+        };
         if let Err(error) = heard {
             reply(Err(Refusal::Failed(error)));
             return None;
