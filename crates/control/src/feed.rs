@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lg_mux::{Lane, Net};
-use lg_types::cluster::{ClusterMap, NodeState};
+use lg_types::cluster::{ClusterMap, Member, NodeState};
 use lg_types::release::Version;
 use lg_types::{Host, NodeId, Timestamp};
 use parking_lot::Mutex;
@@ -57,6 +57,8 @@ pub struct Feed {
     pub doubts: Notify,
     /// Raised when a peer takes this node for removed. It can then fetch no map that would say so.
     pub barred: Notify,
+    /// The nodes of a zone that this voter finds wholly silent, until one answers or all are down.
+    pub outage: watch::Sender<Vec<Member>>,
     /// When a neighbour or a voter last answered. `None` until the first neighbour has.
     heard: Mutex<Option<Instant>>,
     lateness: Mutex<Lateness>,
@@ -93,6 +95,7 @@ impl Feed {
             reign: watch::Sender::default(),
             doubts: Notify::new(),
             barred: Notify::new(),
+            outage: watch::Sender::default(),
             heard: Mutex::default(),
             lateness: Mutex::default(),
             pace: Arc::default(),

@@ -18,6 +18,7 @@
 //! | `report` | every node | Telling the leader of its tablets |
 //! | `time` | every node | The pace of the hybrid clock |
 //! | `vitals` | every node | What `status` says of clocks and journals |
+//! | `outage` | voters | Watching the other zones |
 //! | `raft` | voters | The log, elections, and distrust of one's own disk |
 //! | `leader` | the leader | Commits, verdicts on dead and slow nodes, balancing, health, removal |
 //! | `planner`, `placement` | the leader | The rules of the map |
@@ -36,6 +37,7 @@ mod leader;
 mod ledger;
 mod link;
 mod local;
+mod outage;
 mod pace;
 mod pages;
 mod placement;

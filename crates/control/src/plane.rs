@@ -32,7 +32,7 @@ use crate::raft::{Shards, Voter, lost_voters_obstacle};
 use crate::report::{Reporter, Revision};
 use crate::room::Room;
 use crate::time::Timekeeper;
-use crate::{leader, reach, witness};
+use crate::{leader, outage, reach, witness};
 
 /// Long enough for an election and a slow commit.
 pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(4);
@@ -142,6 +142,7 @@ impl Plane {
             entered = self.enter(prepare) => entered.inspect_err(|exit| _ = self.fatal.send_replace(Some(exit.clone())))?,
         }
         self.spawn(witness::watch_neighbours(self.host.node, self.net.clone(), self.feed.clone()));
+        self.spawn(outage::watch_zones(self.host.node, self.net.clone(), self.feed.clone()));
         self.spawn(self.clone().stay_joined());
         self.spawn(self.clone().settle_doubts());
         self.spawn(self.clone().send_reports());

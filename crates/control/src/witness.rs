@@ -31,7 +31,7 @@ use crate::protocol::{Accuse, Alarm, Ping, PingFor, Pong, SeemsSlow};
 use crate::raft::VOTERS;
 
 pub const WITNESSES: usize = 3;
-const BEAT: Duration = Duration::from_millis(125);
+pub const BEAT: Duration = Duration::from_millis(125);
 /// The further witnesses ask for one beat in this many. After a second's wait, the transport would ping.
 const FAR_BEATS: u8 = 7;
 /// How long they look closely after an alarm. It is repeated in half this time.

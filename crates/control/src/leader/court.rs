@@ -103,13 +103,19 @@ impl Court {
 
     /// The next node to declare down, and why. The most accused goes first, since the word of a node
     /// that is down no longer counts: when two sides accuse each other, the smaller one loses.
-    /// A leader that has been stalling itself waits longer by `allowance`.
+    /// A leader that has been stalling itself waits longer by `allowance`. The nodes of an `outage` have been probed
+    /// already, and need no accuser.
     pub fn verdict(
         &mut self,
         map: &ClusterMap,
+        outage: &[Member],
         allowance: Duration,
         now: Instant,
     ) -> Option<(NodeId, String)> {
+        if let Some(member) = outage.iter().find(|member| map.is_live(**member)) {
+            self.convicted.insert(member.node, now);
+            return Some((member.node, "no node of its zone answers".into()));
+        }
         self.cases.retain(|_, case| {
             case.accusers.retain(|by, (at, _)| now - *at < TESTIMONY_LASTS && is_live(map, *by));
             let several = case.accusers.values().filter(|(_, silent)| *silent).count() >= 2;

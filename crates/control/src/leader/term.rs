@@ -87,10 +87,16 @@ impl Term {
     }
 
     async fn take_events(mut self, mut queue: mpsc::Receiver<Event>) {
-        let mut events = Vec::new();
+        let (mut events, mut outage) = (Vec::new(), self.leader.feed.outage.subscribe());
+        // It may have been elected for one.
+        outage.mark_changed();
         loop {
             let tick = if self.court.is_idle() && self.cold_start.is_none() { IDLE_TICK } else { RETRY };
-            let _ = timeout(tick, queue.recv_many(&mut events, BATCH)).await;
+            tokio::select! {
+                biased;
+                _ = timeout(tick, queue.recv_many(&mut events, BATCH)) => {}
+                Ok(()) = outage.changed() => {}
+            }
             events.drain(..).for_each(|event| self.handle(event));
             self.end_cold_start();
             self.pass_verdicts();
@@ -451,7 +457,10 @@ impl Term {
 
     fn pass_verdicts(&mut self) {
         let allowance = self.leader.feed.stall_allowance();
-        while let Some((node, reason)) = self.court.verdict(self.planner.map(), allowance, Instant::now()) {
+        let outage = self.leader.feed.outage.borrow().clone();
+        while let Some((node, reason)) =
+            self.court.verdict(self.planner.map(), &outage, allowance, Instant::now())
+        {
             let tablets = self.planner.owned_by(node);
             tracing::warn!("node {node} is down: {reason}; others take over its {tablets} tablets");
             self.planner.set_state(node, NodeState::Down);

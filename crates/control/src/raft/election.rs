@@ -61,8 +61,14 @@ impl Voter {
         answered.is_some_and(|at| openraft::Instant::elapsed(&*at) < LOYALTY)
     }
 
+    /// Neither a stall nor a slow disk explains the leader's silence if its whole zone is silent.
+    fn is_leaders_zone_lost(&self) -> bool {
+        let leader = self.feed.reign().map(|reign| reign.leader);
+        self.feed.outage.borrow().iter().any(|member| Some(member.node) == leader)
+    }
+
     pub(super) fn would_vote(&self, PreVote(last): PreVote) -> bool {
-        let loyalty = LOYALTY + self.feed.allowance();
+        let loyalty = if self.is_leaders_zone_lost() { LOYALTY } else { LOYALTY + self.feed.allowance() };
         let loyal =
             matches!(*self.news.lock(), News::Heard(at) if at.elapsed() < loyalty) || self.is_followed();
         !loyal && self.is_complete(last) && last >= self.journal.read(|saved| saved.last())
@@ -70,7 +76,7 @@ impl Voter {
 
     pub(super) async fn campaign_when_due(&self) {
         let raft = self.started().await;
-        let mut events = self.net.events();
+        let (mut events, mut outage) = (self.net.events(), self.feed.outage.subscribe());
         let (mut not_before, mut retry, mut ended) = (Instant::now(), TURN * 4, None);
         loop {
             let (now, leader) = (Instant::now(), self.feed.reign().map(|reign| reign.leader));
@@ -82,7 +88,8 @@ impl Voter {
             // A candidate saves its vote before it tells anybody.
             let one_turn = TURN + self.journal.slow_write().min(SLOWEST_RETRY / 4);
             // A leader sends no beat while Raft waits for its disk, which is likely as slow as this one.
-            let silence = SILENCE + self.feed.allowance() + self.journal.slow_write().min(STALLED_DISK);
+            let excused = self.feed.allowance() + self.journal.slow_write().min(STALLED_DISK);
+            let silence = if self.is_leaders_zone_lost() { SILENCE } else { SILENCE + excused };
             let due = match (turn, *self.news.lock()) {
                 (None, _) => now + SILENCE,
                 (Some(turn), News::Heard(at)) => at + silence + one_turn * turn as u32,
@@ -109,6 +116,7 @@ impl Voter {
                         (ended, *self.news.lock()) = (reign, News::Refused(Instant::now()));
                     }
                 }
+                Ok(()) = outage.changed() => {}
                 () = sleep_until(due.max(not_before)) => {}
             }
         }

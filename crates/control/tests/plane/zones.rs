@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use lg_control::Exit;
 use lg_types::NodeId;
 use lg_types::cluster::{ClusterMap, Control};
-use tokio::time::sleep;
+use tokio::time::{advance, sleep};
 
 use crate::cluster::{Cluster, ms};
 
@@ -103,6 +103,65 @@ async fn a_zone_that_was_away_for_a_moment_does_not_slow_the_next_verdict() {
         cluster.network.heal();
         healthy(&cluster).await;
         sleep(ms(3000)).await;
+    }
+}
+
+/// Three zones of eight, whose nodes have all earned the longest allowance. Returns the leader's zone first.
+async fn start_on_starved_hosts() -> (Cluster, [Vec<NodeId>; 3]) {
+    let cluster = start_in("abcabcabcabcabcabcabcabc").await;
+    let leader = cluster.leader().await;
+    sleep(ms(3000)).await;
+    for stall in [300, 300, 600, 600, 2000] {
+        advance(ms(stall)).await;
+        sleep(ms(1000)).await;
+    }
+    assert!(cluster.map().nodes.values().all(|node| node.state.is_live()));
+    assert_eq!(cluster.leader().await, leader);
+    (
+        cluster,
+        [0, 1, 2].map(|zone| (1..=24).filter(|node| node % 3 == (leader + zone) % 3).map(NodeId).collect()),
+    )
+}
+
+fn down(map: &ClusterMap) -> Vec<NodeId> {
+    map.nodes.values().filter(|node| !node.state.is_live()).map(|node| node.id).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn starved_hosts_hardly_delay_the_verdict_on_a_zone() {
+    for (zone, is_paused) in [(0, true), (0, false), (1, true), (1, false)] {
+        let (cluster, zones) = start_on_starved_hosts().await;
+        let others = [&zones[1 - zone][..], &zones[2]].concat();
+        match is_paused {
+            true => zones[zone].iter().for_each(|node| cluster.network.pause(*node)),
+            false => cluster.network.partition(&zones[zone], &others),
+        }
+        let took = cluster.until("the verdicts", |map| down(map) == zones[zone]).await;
+        assert!(took < ms(1200), "{took:?} for zone {zone}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn starved_nodes_keep_their_allowance_while_one_of_their_zone_answers() {
+    for zone in [0, 1] {
+        let (cluster, zones) = start_on_starved_hosts().await;
+        let (before, silent) = (cluster.map(), &zones[zone][..7]);
+        silent.iter().for_each(|node| cluster.network.pause(*node));
+        sleep(ms(3000)).await;
+        assert_eq!(cluster.map().nodes, before.nodes);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_zone_is_not_lost_because_the_leader_is_cut_off_from_it_or_from_all() {
+    for far_zones in [1..2, 1..3] {
+        let (cluster, zones) = start_on_starved_hosts().await;
+        let (leader, before) = (NodeId(cluster.leader().await), cluster.map());
+        cluster.network.partition(&[leader], &zones[far_zones].concat());
+        sleep(ms(1500)).await;
+        cluster.network.heal();
+        sleep(ms(3000)).await;
+        assert_eq!(cluster.map().version, before.version);
     }
 }
 
