@@ -14,7 +14,7 @@
 //! | `copy` | every node | Its saved copy of the map, and finding the latest of all |
 //! | `history` | every node | Whether a map descends from the last one that it saw |
 //! | `witness`, `lateness` | every node | Watching three neighbours |
-//! | `pace` | every node | Timing its own processor and disk |
+//! | `pace`, `withheld` | every node | Timing its own processor and disk |
 //! | `report` | every node | Telling the leader of its tablets |
 //! | `time` | every node | The pace of the hybrid clock |
 //! | `vitals` | every node | What `status` says of clocks and journals |
@@ -53,6 +53,7 @@ mod sets;
 mod time;
 mod unsettled;
 mod vitals;
+mod withheld;
 mod witness;
 
 pub use admin::AdminError;

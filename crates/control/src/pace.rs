@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::link::LinkPace;
+use crate::withheld::Withheld;
 
 /// A node is slow only if this many samples in a row are, so one pause or long sync says nothing.
 const SAMPLES: usize = 5;
@@ -39,9 +40,11 @@ pub struct Pace {
     pub lateness: Delays,
     /// How long a block takes to write, sync and read back.
     pub disk: Delays,
-    /// Beats leave it out. The leader asks for it when it judges.
+    /// Beats leave these two out. The leader asks for them when it judges.
     #[serde(skip)]
     pub link: LinkPace,
+    #[serde(skip)]
+    pub withheld: Withheld,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -64,12 +67,14 @@ impl Pace {
     pub fn is_far_behind(&self, peer: &Pace) -> bool {
         self.beside(peer).any(|(own, peer, harmless)| own.is_far_behind(peer, harmless))
             || self.link.is_far_behind(&peer.link)
+            || self.withheld.is_far_behind(&peer.withheld)
     }
 
     /// Far from the opposite of [`Pace::is_far_behind`], so that a node between the two stays as it is.
     pub fn keeps_up_with(&self, peer: &Pace) -> bool {
         self.beside(peer).all(|(own, peer, harmless)| own.keeps_up_with(peer, harmless))
             && self.link.keeps_up_with(&peer.link)
+            && self.withheld.keeps_up_with(&peer.withheld)
     }
 
     pub fn has_stalled(&self) -> bool {
@@ -89,10 +94,10 @@ impl Pace {
 impl std::fmt::Display for Pace {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let [late, disk] = [self.lateness, self.disk].map(|delays| delays.worst.as_millis());
-        let queue = self.link.longest_queue().as_millis();
+        let (queue, lost) = (self.link.longest_queue().as_millis(), self.withheld.percent());
         write!(
             f,
-            "it runs up to {late} ms late, its disk takes up to {disk} ms, and its link queues for up to {queue} ms"
+            "it runs up to {late} ms late and loses up to {lost}% of its time, its disk takes up to {disk} ms, and its link queues for up to {queue} ms"
         )
     }
 }
@@ -117,6 +122,8 @@ struct Beats {
     starved: Samples<Duration>,
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(bound(serialize = "[T; N]: Serialize", deserialize = "[T; N]: Deserialize<'de>"))]
 pub struct Samples<T, const N: usize = SAMPLES>([T; N]);
 
 impl<T: Copy + Default, const N: usize> Default for Samples<T, N> {
@@ -131,6 +138,14 @@ impl<T: Copy + Ord, const N: usize> Samples<T, N> {
         self.0[0] = sample;
     }
 
+    pub fn latest(&self) -> T {
+        self.0[0]
+    }
+
+    pub fn least(&self) -> T {
+        self.0.into_iter().fold(self.0[0], T::min)
+    }
+
     pub fn most(&self) -> T {
         self.0.into_iter().fold(self.0[0], T::max)
     }
@@ -138,7 +153,7 @@ impl<T: Copy + Ord, const N: usize> Samples<T, N> {
 
 impl<const N: usize> Samples<Duration, N> {
     pub fn delays(&self) -> Delays {
-        Delays { best: self.0.into_iter().fold(Duration::MAX, Duration::min), worst: self.most() }
+        Delays { best: self.least(), worst: self.most() }
     }
 }
 
@@ -146,7 +161,7 @@ impl PaceMeter {
     pub fn read(&self) -> Pace {
         let beats = self.beats.lock();
         let lateness = Delays { best: beats.starved.delays().best, worst: beats.late.delays().worst };
-        Pace { lateness, disk: self.probes.lock().delays(), link: LinkPace::default() }
+        Pace { lateness, disk: self.probes.lock().delays(), ..Pace::default() }
     }
 
     /// `run_time` is how long the calling thread has run.

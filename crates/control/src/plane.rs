@@ -32,7 +32,7 @@ use crate::raft::{Shards, Voter, lost_voters_obstacle};
 use crate::report::{Reporter, Revision};
 use crate::room::Room;
 use crate::time::Timekeeper;
-use crate::{leader, outage, reach, witness};
+use crate::{leader, outage, reach, withheld, witness};
 
 /// Long enough for an election and a slow commit.
 pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(4);
@@ -117,6 +117,7 @@ impl Plane {
         let link = LinkWatch::serve(host.clone(), net.clone(), feed.clone());
         plane.spawn(witness::beat(host.clone(), net.clone(), feed.clone(), link.clone()));
         plane.spawn(link.hold_trials());
+        plane.spawn(withheld::watch(host.clone(), net.clone(), feed.clone()));
         let maps = feed.watch();
         plane.spawn(reach::serve(net.clone(), move |node| maps.borrow().state(node).is_live()));
         plane.spawn(voter.clone().run());

@@ -20,6 +20,7 @@ use crate::pace::Pace;
 use crate::raft::Floor;
 use crate::report::Revision;
 use crate::vitals::Vitals;
+use crate::withheld::Withheld;
 
 pub type Reports = BTreeMap<TabletId, TabletReport>;
 
@@ -47,6 +48,7 @@ calls! {
     0x260 SeemsSlow => (),
     0x261 ReadLink => LinkPace,
     0x262 IsDiskLate => bool,
+    0x263 ReadWithheld => Withheld,
     0x26f MayStore => Option<Vec<bool>>,
 }
 
@@ -230,8 +232,15 @@ impl ReadLink {
     pub const SINCE: Version = 6;
 }
 
-/// Tells the leader that a node is far slower than this witness, or that the sender's own link is far weaker than a
-/// peer's. It is repeated for as long as that is so.
+#[derive(Serialize, Deserialize)]
+pub struct ReadWithheld;
+
+impl ReadWithheld {
+    pub const SINCE: Version = 7;
+}
+
+/// Tells the leader that a node is far slower than this witness, or that the sender's own link or machine is far weaker
+/// than a peer's. It is repeated for as long as that is so.
 #[derive(Serialize, Deserialize)]
 pub struct SeemsSlow(pub NodeId);
 

@@ -1,22 +1,22 @@
 //! Sets aside a node that is far slower than its peers, and takes it back once it has kept up for a while.
 //!
-//! Witnesses only raise the question, as a node does of its own link. The leader answers it by comparing the node with a jury of the next ones on the
+//! Witnesses only raise the question, as a node does of its own link and machine. The leader answers it by comparing the node with a jury of the next ones on the
 //! ring, so a cluster that is slow all over sets nobody aside.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
-use lg_mux::Lane;
+use futures::future::{join, join_all, try_join3};
+use lg_mux::{Call, Lane, NetError};
 use lg_types::NodeId;
 use lg_types::cluster::{ClusterMap, MIN_NODES, Member, NodeState};
+use lg_types::release::Version;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Event, Leader};
-use crate::link::LinkPace;
 use crate::pace::Pace;
 use crate::placement::Ring;
-use crate::protocol::{Ping, ReadLink};
+use crate::protocol::{Ping, ReadLink, ReadWithheld};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
 /// The further witnesses hear from a node about once a second.
@@ -121,15 +121,13 @@ impl Leader {
 
     async fn review_pace(&self, member @ Member { node, .. }: Member, map: &ClusterMap, ring: &Ring) {
         let ask = async |node| {
-            let link = async {
-                match self.host.active_version() >= ReadLink::SINCE {
-                    true => self.net.call(node, Lane::Lease, &ReadLink).await,
-                    false => Ok(LinkPace::default()),
-                }
-            };
-            let answers = join(self.net.call(node, Lane::Lease, &Ping { beats: 0 }), link);
-            let (Ok(pong), Ok(link)) = timeout(ANSWER_WITHIN, answers).await.ok()? else { return None };
-            (pong.boot == map.nodes[&node].boot).then_some(Pace { link, ..pong.pace })
+            let answers = try_join3(
+                self.net.call(node, Lane::Lease, &Ping { beats: 0 }),
+                self.read(node, ReadLink, ReadLink::SINCE),
+                self.read(node, ReadWithheld, ReadWithheld::SINCE),
+            );
+            let (pong, link, withheld) = timeout(ANSWER_WITHIN, answers).await.ok()?.ok()?;
+            (pong.boot == map.nodes[&node].boot).then_some(Pace { link, withheld, ..pong.pace })
         };
         let jurors = ring.after(node).filter(|peer| !map.state(*peer).is_set_aside()).take(JURY);
         let (Some(pace), jury) = join(ask(node), join_all(jurors.map(ask))).await else {
@@ -140,6 +138,19 @@ impl Leader {
             self.slowness.lock().records.entry(node).or_default().review(old, &pace, &jury, Instant::now());
         if new != old {
             let _ = self.events.send(Event::Paced(member, new, pace)).await;
+        }
+    }
+
+    /// A measure counts as sound until its version is active.
+    async fn read<C: Call<Reply: Default>>(
+        &self,
+        node: NodeId,
+        measure: C,
+        since: Version,
+    ) -> Result<C::Reply, NetError> {
+        match self.host.active_version() >= since {
+            true => self.net.call(node, Lane::Lease, &measure).await,
+            false => Ok(C::Reply::default()),
         }
     }
 }

@@ -16,6 +16,7 @@ mod slow_coordinator;
 mod slow_link;
 mod slow_node;
 mod stand_in;
+mod starved_machine;
 mod upheaval;
 mod writers;
 
@@ -51,6 +52,8 @@ enum Scenario {
     SlowLink,
     /// The same with 60% of its packets, while its clients stay with it; also counts the packets of an update
     IllMachine,
+    /// The main job without joins at 80% of its peak, while one machine loses half of its time
+    StarvedMachine,
     /// The main job while a node loses its disk; times the return to full redundancy
     Rebuild,
     /// The main job before and while one machine delays what it sends by up to 20 ms; times the joins
@@ -128,6 +131,7 @@ pub fn run(options: &Options, network: &Network) -> Result<Report> {
             | Scenario::SlowNode
             | Scenario::SlowLink
             | Scenario::IllMachine
+            | Scenario::StarvedMachine
             | Scenario::Rebuild
             | Scenario::LatePackets
             | Scenario::MainJob
@@ -163,6 +167,7 @@ pub fn run(options: &Options, network: &Network) -> Result<Report> {
                 Scenario::SlowNode => slow_node::run(options, &cluster, &mut report).await,
                 Scenario::SlowLink => slow_link::run(options, &cluster, &mut report).await,
                 Scenario::IllMachine => ill_machine::run(options, &cluster, &mut report).await,
+                Scenario::StarvedMachine => starved_machine::run(options, &cluster, &mut report).await,
                 Scenario::Rebuild => failover::rebuild(options, &cluster, &mut report).await,
                 Scenario::LatePackets => late_packets::run(options, &cluster, &mut report).await,
                 Scenario::MainJob => main_job::run(options, &cluster, &mut report).await,

@@ -16,8 +16,7 @@ use super::main_job::{check, job_options, rate};
 use crate::cluster::Cluster;
 use crate::figures::Report;
 
-const TURNS: [(Signal, Duration); 2] =
-    [(Signal::STOP, Duration::from_millis(90)), (Signal::CONT, Duration::from_millis(10))];
+const TURNS: [Duration; 2] = [Duration::from_millis(90), Duration::from_millis(10)];
 const PATIENCE: Duration = Duration::from_secs(90);
 
 pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> Result<()> {
@@ -31,7 +30,7 @@ pub async fn run(options: &Options, cluster: &Cluster, report: &mut Report) -> R
     };
     let outcome = tokio::select! {
         outcome = while_slow => outcome,
-        Err(error) = throttle(cluster, slow) => Err(error),
+        Err(error) = throttle(cluster, slow, TURNS) => Err(error),
     };
     cluster.signal(slow, Signal::CONT)?;
     let (onset, set_aside_after, [steady, peak]) = outcome?;
@@ -56,8 +55,9 @@ async fn measure(job: &MainJob, options: &Options, name: &str, report: &mut Repo
     Ok([steady, peak])
 }
 
-async fn throttle(cluster: &Cluster, node: u16) -> Result<()> {
-    for (signal, lasts) in TURNS.into_iter().cycle() {
+/// Stops the node for the first of `turns` and lets it run for the second, for ever.
+pub async fn throttle(cluster: &Cluster, node: u16, turns: [Duration; 2]) -> Result<()> {
+    for (signal, lasts) in [Signal::STOP, Signal::CONT].into_iter().zip(turns).cycle() {
         cluster.signal(node, signal)?;
         sleep(lasts).await;
     }
