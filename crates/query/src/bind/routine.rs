@@ -41,6 +41,8 @@ pub struct Routines {
     pub are_hidden: bool,
     /// The calls are in an index, a check, a generated column or a trigger's condition, or in the defaults that those leave to.
     pub are_stored: bool,
+    /// No subquery becomes a call unless it has to.
+    pub avoids_calls: bool,
     /// What is bound from now on may run after a volatile function, or after `set_config`.
     follows_volatile: bool,
     pub follows_set_config: bool,
@@ -125,9 +127,9 @@ impl Binder<'_> {
                 routine.returns_set && !matches!(clause, Clause::Select | Clause::From),
                 &format!("a set-returning function in {}", clause.name()),
             ),
-            // It would run before the row is written.
+            // It would run after all rows are written, if there is a subquery beside it.
             (
-                is_volatile && clause == Clause::Scalar("RETURNING"),
+                is_volatile && clause == Clause::Scalar("RETURNING") && !self.is_wrapper(routine, &args, &ty),
                 "a volatile function of a user's in RETURNING",
             ),
         ])?;

@@ -1,11 +1,11 @@
 //! A volatile function reads at a snapshot of its own. The statement's will do, unless that changes or awaits anything.
 
-use lg_types::Result;
+use lg_types::{Result, SqlState};
 
 use super::{Binder, Bound, Namespace};
 use crate::Effect;
 use crate::plan::Op;
-use crate::plan::expr::STABLE_ROUTINE;
+use crate::plan::expr::{STABLE_ROUTINE, calls_routine};
 
 /// Those of a statement's volatile functions.
 #[derive(Clone, Copy, PartialEq)]
@@ -16,16 +16,49 @@ pub enum Snapshots {
     Shared,
 }
 
+impl Bound {
+    fn ops(&self) -> impl Iterator<Item = &Op> {
+        self.shared.iter().chain([&self.root]).flat_map(|own| own.plan.ops())
+    }
+
+    /// Whether it has a call where only the engine computes.
+    fn misplaces_call(&self) -> bool {
+        let misplaces = |op: &Op| match op {
+            Op::Compute(_) | Op::Values { .. } | Op::Write(_) => false,
+            op if let Some(inner) = op.nested() => inner.any_expr(calls_routine),
+            op => op.exprs().into_iter().any(calls_routine),
+        };
+        !self.routines.is_empty() && self.ops().any(misplaces)
+    }
+}
+
 impl Namespace<'_> {
-    /// Lets them share the statement's, and binds that again if it turns out to act.
+    /// Lets them share the statement's, and binds that again if it turns out to act. If that leaves a call where none can be
+    /// made, it does with as few as it can, and the session refuses whatever could tell.
     pub(super) fn bind_by(self, work: impl Fn(Binder) -> Result<Bound>) -> Result<Bound> {
-        let bound = work(Binder { snapshots: Snapshots::MayBeShared, ..Binder::new(self) })?;
+        let bind = |snapshots, avoids_calls| {
+            let mut binder = Binder { snapshots, ..Binder::new(self) };
+            binder.routines.avoids_calls = avoids_calls;
+            work(binder)
+        };
+        let is_refused = |bound: &Result<Bound>| match bound {
+            Ok(bound) => bound.misplaces_call(),
+            Err(error) => error.state == SqlState::FEATURE_NOT_SUPPORTED,
+        };
+        let mut shared = bind(Snapshots::MayBeShared, false);
+        let avoids_calls = self.catalog.has_routines() && is_refused(&shared);
+        if avoids_calls {
+            shared = bind(Snapshots::MayBeShared, true);
+        }
         let effect_of = |id| if id == STABLE_ROUTINE { Effect::None } else { self.system.effect(id) };
         let acts = |op: &Op| {
             matches!(op, Op::Lock(_) | Op::Write(_))
                 || op.exprs().into_iter().any(|own| Effect::of(own, &effect_of) != Effect::None)
         };
-        let ops = || bound.shared.iter().chain([&bound.root]).flat_map(|own| own.plan.ops());
-        if bound.shares_snapshot && ops().any(acts) { work(Binder::new(self)) } else { Ok(bound) }
+        if !shared.as_ref().is_ok_and(|own| own.shares_snapshot && own.ops().any(acts)) {
+            return shared;
+        }
+        let own = bind(Snapshots::Own, avoids_calls);
+        if is_refused(&own) { shared } else { own }
     }
 }

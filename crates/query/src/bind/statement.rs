@@ -40,7 +40,7 @@ pub struct Bound {
     /// The functions and procedures that it calls, also those that are inlined.
     pub routines: Vec<lg_catalog::Oid>,
     /// A volatile function has been inlined though it calls a stable one.
-    pub(super) shares_snapshot: bool,
+    pub shares_snapshot: bool,
     /// What else its role must be allowed.
     pub privileges: Vec<(FullName, Privilege)>,
     pub named: super::NamedColumns,

@@ -43,6 +43,8 @@ impl Editor<'_> {
         if let Some(written) = &shape.predicate {
             index.predicate = Some(self.resolver()?.indexed(written, table, true)?.0);
         }
+        // No write asks again.
+        self.check_may_compute(index.definitions())?;
         let included = shape.included.iter().map(|name| table.position(name)).collect::<Result<_>>()?;
         Ok(Index { included, nulls_clash: shape.nulls_clash, ..index })
     }

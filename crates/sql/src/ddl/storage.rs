@@ -262,6 +262,7 @@ impl Editor<'_> {
         table: &mut Table,
         computed: &[(usize, Expr)],
     ) -> Result<()> {
+        self.check_may_compute(table.columns.iter().skip(old.columns.len()).flat_map(|own| &own.generated))?;
         // The expression may call for a sequence that this statement made.
         self.publish();
         let mover = if self.session.transaction.may_fill() { Mover::Fill } else { Mover::Writes };
@@ -306,7 +307,21 @@ impl Editor<'_> {
 
     /// Checks every row against the table's `NOT NULL` and `CHECK` constraints.
     pub(super) async fn validate(&mut self, table: &Table) -> Result<()> {
+        let valid = table.checks.iter().filter(|own| !own.is_not_valid);
+        self.check_may_compute(valid.map(|own| &own.condition))?;
         self.validate_except(table, &[]).await
+    }
+
+    /// A backup must restore, whoever may call its functions by now.
+    pub(super) fn check_may_compute<'d>(
+        &mut self,
+        mut definitions: impl Iterator<Item = &'d lg_catalog::Definition>,
+    ) -> Result<()> {
+        if self.session.is_restoring()? {
+            return Ok(());
+        }
+        definitions
+            .try_for_each(|own| crate::resolve::check_may_compute(&self.catalog, &self.session.role, own))
     }
 
     pub(super) async fn validate_except(

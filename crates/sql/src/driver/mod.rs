@@ -86,6 +86,7 @@ pub struct Attempt {
     pub later: Later,
     pub duties: crate::run::Duties,
     pub late_stages: Option<Box<crate::run::LateStages>>,
+    pub feeder: Option<Box<crate::run::Feeder>>,
     pub firings: crate::routine::Firings,
     /// How many more runs of it follow in a pipeline, for which it takes values from sequences too.
     pub repeats: usize,

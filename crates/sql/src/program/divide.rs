@@ -289,7 +289,7 @@ impl Order<'_> {
             .stages
             .iter()
             .filter(|own| ahead.contains(&own.0) || matches!(own.1, StageResult::Param { .. }));
-        let early = Early::of(unread.map(|own| plan_of(own.0)).chain([root]), self.shared);
+        let early = Early::of(root, &Vec::from_iter(unread.map(|own| plan_of(own.0))), self.shared);
         let timing = |&(index, result): &(usize, StageResult)| {
             let late = is_late(&index).then(|| {
                 let mut needs = surely();

@@ -81,6 +81,10 @@ pub struct Program {
     pub returned_keys: ReturnedKeys,
     /// As [`Bound::param_domains`].
     pub param_domains: Vec<(usize, lg_catalog::Oid)>,
+    /// As [`Bound::shares_snapshot`].
+    pub shares_snapshot: bool,
+    /// The count of its outermost `LIMIT`, if it has stages.
+    pub limit: Option<Expr>,
 }
 
 pub struct Stage {
@@ -273,11 +277,13 @@ impl Program {
             tables,
             mut names,
             param_domains,
+            shares_snapshot,
             ..
         } = bound;
         let bare = Using::without_join(&root, &shared).filter(|_| firsts.is_empty() && writes.is_empty());
         let divide::Division { staged, writes_ahead, turns, timing, cuts } =
             divide::divide(&mut root, &mut shared, &firsts, &writes, params.len(), &tables)?;
+        let limit = timing::own_limit(&root.plan).filter(|_| !staged.is_empty()).map(|own| own.0.clone());
         // The engine needs to know only the columns of what the session gives it.
         let take = |(index, result): (usize, _)| (shared[index].take(), result);
         let staged: Vec<_> = staged.into_iter().map(take).collect();
@@ -302,7 +308,17 @@ impl Program {
         sources.retain(|source| written().all(|writing| writing.stored.table.id != source.id));
         let dry_run = dry.map(|dry| dry.lay(&layer)).transpose()?;
         program.is_repeatable_write &= writes.is_empty();
-        Ok(Program { sources, returned_keys, param_domains, dry_run, writes_ahead, turns, ..program })
+        Ok(Program {
+            sources,
+            returned_keys,
+            param_domains,
+            dry_run,
+            writes_ahead,
+            turns,
+            shares_snapshot,
+            limit,
+            ..program
+        })
     }
 
     fn of(stages: Vec<Stage>, body: Body, added_params: usize, catalog: &Catalog) -> Program {
@@ -341,6 +357,8 @@ impl Program {
             sources: Vec::new(),
             returned_keys: Vec::new(),
             param_domains: Vec::new(),
+            shares_snapshot: false,
+            limit: None,
         }
     }
 

@@ -1,65 +1,98 @@
 //! A stage runs to its end before what reads it has begun. This finds where a volatile function in it could tell.
 
-use lg_query::plan::{Held, JoinKind, Op, Plan, Rooted, Source};
+use lg_query::plan::{Held, Join, JoinKind, Op, Plan, Rooted, Source};
 use lg_types::HashMap;
+use lg_value::Expr;
 
 /// How PostgreSQL, which takes one row at a time, might run it otherwise.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct Early {
     /// It might not begin it.
     pub may_be_unreached: bool,
-    /// It might stop after any row.
+    /// It might stop after any row, or not begin.
     pub may_be_cut_short: bool,
+    /// Neither happens unless the query comes to its [own limit](own_limit).
+    pub only_at_limit: bool,
     /// It would be done with each row before it made the next.
     pub is_streamed: bool,
+    /// Its one reader is a write's query, which gives the same rows if it runs once for each of this stage's.
+    pub can_feed: bool,
+}
+
+/// The count of the outermost `LIMIT`, with the plan beneath that.
+pub(super) fn own_limit(plan: &Plan) -> Option<(&Expr, &Plan)> {
+    match &plan.op {
+        Op::Limit { count, .. } => Some((count, &plan.inputs[0])),
+        Op::Compute(_) => own_limit(&plan.inputs[0]),
+        _ => None,
+    }
+}
+
+/// Whether what `op` makes of a row of its first input depends on no other.
+fn goes_by_rows(op: &Op) -> bool {
+    matches!(
+        op,
+        Op::Filter(_)
+            | Op::Compute(_)
+            | Op::Expand { .. }
+            | Op::Apply { .. }
+            | Op::Lock(_)
+            | Op::Join(Join { kind: JoinKind::Inner | JoinKind::Left, .. })
+    )
 }
 
 impl Early {
-    const STREAMED: Early = Early { may_be_unreached: false, may_be_cut_short: false, is_streamed: true };
-
-    fn or(self, other: Early) -> Early {
+    /// With another reader. The one that goes furthest decides which rows are made.
+    fn beside(self, other: Early) -> Early {
         Early {
-            may_be_unreached: self.may_be_unreached || other.may_be_unreached,
-            may_be_cut_short: self.may_be_cut_short || other.may_be_cut_short,
+            may_be_unreached: self.may_be_unreached && other.may_be_unreached,
+            may_be_cut_short: self.may_be_cut_short && other.may_be_cut_short,
             is_streamed: self.is_streamed || other.is_streamed,
+            ..Early::default()
         }
     }
 
     /// For what is read whole, or not at all.
-    fn at_once(self) -> Early {
-        Early { may_be_unreached: self.may_be_unreached, ..Early::default() }
+    fn at_once(may_be_unreached: bool) -> Early {
+        Early { may_be_unreached, may_be_cut_short: may_be_unreached, ..Early::default() }
     }
 
-    /// For each of the `shared` queries that the `bodies` read.
-    pub(super) fn of<'a>(bodies: impl Iterator<Item = &'a Plan>, shared: &[Rooted]) -> HashMap<usize, Early> {
-        let mut found = HashMap::default();
-        bodies.for_each(|plan| Early::STREAMED.visit(plan, shared, &mut found));
+    /// For each of the `shared` queries that `root` and the `others` read.
+    pub(super) fn of(root: &Plan, others: &[&Plan], shared: &[Rooted]) -> HashMap<usize, Early> {
+        let find = |root| {
+            let (mut found, streamed) = (HashMap::default(), Early { is_streamed: true, ..Early::default() });
+            others.iter().chain([&root]).for_each(|plan| streamed.visit(plan, shared, &mut found));
+            found
+        };
+        let mut found = find(root);
+        for (index, unlimited) in own_limit(root).into_iter().flat_map(|(_, rows)| find(rows)) {
+            found.entry(index).and_modify(|own| own.only_at_limit = !unlimited.may_be_cut_short);
+        }
         found
     }
 
     fn visit(self, plan: &Plan, shared: &[Rooted], found: &mut HashMap<usize, Early>) {
         if let Op::Held(Held { source: Source::Shared(index), .. }) = plan.op {
-            let all = found.get(&index).map_or(self, |known| known.or(self));
+            let all = found.get(&index).map_or(self, |known| known.beside(self));
             if found.insert(index, all) != Some(all) {
-                all.visit(&shared[index].plan, shared, found);
+                Early { can_feed: false, ..all }.visit(&shared[index].plan, shared, found);
             }
         }
+        let can_feed = matches!(plan.op, Op::Write(_)) || self.can_feed && goes_by_rows(&plan.op);
         for (place, input) in plan.inputs.iter().enumerate() {
             let own = match &plan.op {
-                Op::Sort { .. } | Op::Aggregate(_) | Op::Window(_) => self.at_once(),
-                Op::Join(_) if place > 0 => self.at_once(),
+                Op::Sort { .. } | Op::Aggregate(_) | Op::Window(_) => Early::at_once(self.may_be_unreached),
+                Op::Join(_) if place > 0 => Early::at_once(self.may_be_unreached),
                 Op::Union { .. } if place > 0 => {
-                    Early { may_be_unreached: self.may_be_unreached || self.may_be_cut_short, ..self }
+                    Early { may_be_unreached: self.may_be_cut_short, can_feed, ..self }
                 }
-                op => Early { may_be_cut_short: self.may_be_cut_short || op.stops_early(), ..self },
+                op => Early { may_be_cut_short: self.may_be_cut_short || op.stops_early(), can_feed, ..self },
             };
             own.visit(input, shared, found);
         }
         if let Some(inner) = plan.op.nested() {
             let is_branch = matches!(plan.op, Op::Apply { kind: JoinKind::Try(_), .. });
-            Early { may_be_unreached: is_branch, ..Early::default() }
-                .or(self.at_once())
-                .visit(inner, shared, found);
+            Early::at_once(self.may_be_unreached || is_branch).visit(inner, shared, found);
         }
     }
 }

@@ -132,6 +132,12 @@ fn named(definition: &Definition) -> Vec<Oid> {
     definition.parts.iter().filter_map(routine).collect()
 }
 
+/// For whoever computes `definition` without a session's binding, which would have checked this.
+pub fn check_may_compute(catalog: &Catalog, role: &str, definition: &Definition) -> Result<()> {
+    let mut called = named(definition).into_iter().filter_map(|oid| catalog.routine_numbered(oid));
+    called.try_for_each(|routine| catalog.check_execute(role, routine))
+}
+
 /// A restored definition may be broken as it was. But the cluster's own overloads must not take its calls.
 fn meets_namesakes(definition: &Definition, before: &Catalog, after: &Catalog) -> bool {
     let mut called = named(definition).into_iter().filter_map(|oid| after.routine_numbered(oid));

@@ -97,6 +97,7 @@ impl Scope {
             if let Some(old) = self.catalog.table_in(table.id)
                 && layout(table, &draft.current) != layout(table, &self.catalog)
                 && is_changed_by(session, table)
+                && !draft.current.table_in(table.id).is_some_and(|new| has_same_rows(old, new))
             {
                 let name = &old.name;
                 return Err(error!(
@@ -107,6 +108,12 @@ impl Scope {
         }
         Ok(())
     }
+}
+
+/// Whether a plan for `old` reads and writes `new` rightly. The foreign keys that refer to it are looked up when they are due.
+fn has_same_rows(old: &lg_catalog::Table, new: &lg_catalog::Table) -> bool {
+    let lg_catalog::Table { version, access, comments, triggers, .. } = old.clone();
+    lg_catalog::Table { version, access, comments, triggers, ..new.clone() } == *old
 }
 
 /// Whether the session's own transaction has made or changed `table`.

@@ -59,12 +59,13 @@ impl Executor<'_> {
         let arguments = &execution.arguments;
         // `currval` must see its own row's value, and so no later row may have drawn one. So it is with settings,
         // and a volatile function sees the rows before its own.
+        let (exprs, rewrites_source) = (insert.exprs(), insert.may_rewrite_locked_rows());
         let goes_by_rows = insert.writing.goes_by_rows()
-            || insert.exprs().into_iter().any(|expr| {
-                call::reads_sequence(expr) || call::configures(expr) || calls_volatile_routine(expr)
-            });
-        let rewrites_source = insert.may_rewrite_locked_rows();
-        let at_once = if goes_by_rows || rewrites_source { 1 } else { ALL };
+            || rewrites_source
+            || self.is_fed(&insert.source)
+            || exprs.iter().any(|expr| call::reads_sequence(expr) || call::configures(expr));
+        let must_go_singly = |own: &Self| goes_by_rows || exprs.iter().any(|expr| own.may_yet_call(expr));
+        let mut at_once = if must_go_singly(self) { 1 } else { ALL };
         let mut source = match insert.source.is_unit() {
             true => Output::rows("SELECT", Count::Returned, vec![Vec::new()]),
             false => Box::pin(self.select(&insert.source, execution, Some(at_once))).await?,
@@ -107,6 +108,8 @@ impl Executor<'_> {
             }
             if source.more.is_none() {
                 break;
+            } else if at_once == 1 && !must_go_singly(self) {
+                (at_once, self.attempt.draws_singly) = (ALL, false);
             }
         }
         if let Some(loads) = loads {

@@ -51,7 +51,7 @@ pub use rework::{Fate, Product, Rework};
 pub use shares::Shares;
 pub use small::Outcome;
 use stages::Execution;
-pub use stages::LateStages;
+pub use stages::{Feeder, LateStages};
 pub use stream::{ALL, Stream};
 pub use unique::Proposed;
 pub use write::{Edit, MAX_OWED, check_key_size};

@@ -3,7 +3,6 @@
 use std::borrow::Borrow;
 
 use lg_query::plan::Op;
-use lg_query::plan::expr::calls_volatile_routine;
 use lg_types::{Result, shrunk};
 use lg_value::{Expr, Value};
 use smallvec::SmallVec;
@@ -60,10 +59,12 @@ impl Executor<'_> {
         // A volatile function sees the rows before its own.
         let sets = merge.iter().flat_map(|own| &own.steps).map(|step| &step.set).chain([set]);
         let returns_late = writing.returns_late();
-        let calls = returns_late || sets.flatten().flatten().any(|(_, value)| calls_volatile_routine(value));
+        let values = sets.flatten().flatten().map(|(_, value)| value);
+        let calls = |own: &Self| returns_late || values.clone().any(|value| own.may_yet_call(value));
         let mut found = Vec::new();
         let mut progress = self.start(source, execution, ALL).await?;
-        let by_rows = writing.goes_by_rows() || calls || progress.goes_singly;
+        let always_by_rows = writing.goes_by_rows() || progress.goes_singly;
+        let mut by_rows = always_by_rows || calls(self);
         if progress.goes_singly {
             Box::pin(self.hide_from_source(&mut progress)).await?;
         }
@@ -117,6 +118,8 @@ impl Executor<'_> {
                 edits.push(Edit { old: (!inserts).then_some((key, old)), new });
                 if by_rows {
                     Box::pin(self.write(writing, &std::mem::take(&mut edits), arguments)).await?;
+                    by_rows = always_by_rows || calls(self);
+                    self.attempt.draws_singly &= by_rows;
                 }
                 if let Some(row) = to_return {
                     Box::pin(self.returning(writing, &row, arguments, &mut written)).await?;

@@ -14,6 +14,8 @@ use lg_types::{Error, Result, SqlState, Timestamp};
 use lg_value::{Expr, Value};
 
 use self::dry_run::{Places, leave_out};
+use self::early::Doubts;
+pub use self::early::Feeder;
 pub use self::late::LateStages;
 use super::query::Seen;
 use super::{ALL, Arguments, Output, Values};
@@ -209,7 +211,7 @@ impl Executor<'_> {
         let Some((next, later)) = bodies.split_first().filter(|_| program.calls_routines) else {
             return Ok(());
         };
-        self.attempt.draws_singly = next.is_interrupted_by_row();
+        self.attempt.draws_singly = next.is_interrupted_by_row() || self.is_fed(next.source());
         // At SERIALIZABLE the code has leased what it read.
         if execution.seen.is_none()
             && self.session.transaction.isolation() != Isolation::Serializable
@@ -243,9 +245,9 @@ impl Executor<'_> {
         leave_out(program, unreached, execution)?;
         let has_returning =
             program.writes_ahead == 0 && stages.iter().any(|own| own.body.writing().is_some());
-        let (mut unwritten, mut read_early) =
-            (has_returning.then(|| self.session.txn.all_writes()), Vec::new());
-        self.attempt.late_stages = None;
+        let (mut unwritten, mut doubts) =
+            (has_returning.then(|| self.session.txn.all_writes()), Doubts::default());
+        (self.attempt.late_stages, self.attempt.feeder) = (None, None);
         // A late stage too reads as of the statement's start.
         if execution.seen.is_none()
             && stages.iter().any(|own| own.late.is_some() && own.body.leaves_a_trace())
@@ -268,7 +270,8 @@ impl Executor<'_> {
             self.offer_late_stages(program, execution);
             let rows = match (body, early) {
                 (Body::Select(pipeline), Some(early)) if !body.exprs().into_iter().any(uses_leases) => {
-                    Some(Box::pin(self.rows_made_early(pipeline, *early, execution, &mut read_early)).await?)
+                    let stage = (pipeline, *result, *early);
+                    Some(Box::pin(self.rows_made_early(program, stage, execution, &mut doubts)).await?)
                 }
                 (Body::Select(pipeline), _) => {
                     let acts = || body.exprs().into_iter().any(|expr| call::effect(expr) != Effect::None);
@@ -313,12 +316,11 @@ impl Executor<'_> {
         if written.is_some() || program.writes_ahead > 0 || program.calls_routines && !is_taken {
             self.drain(&mut output).await?;
         }
-        self.check_read_early(&read_early)?;
         // The body was a write's `RETURNING`.
         if let Some(Output { command, count, .. }) = written {
             (output.command, output.count) = (command, count);
         }
-        Ok(output)
+        self.settle_doubts(&doubts, program, execution, &output).map(|()| output)
     }
 }
 

@@ -16,7 +16,7 @@ use super::head::Head;
 use super::lookup::Cursor;
 use super::query::{Route, Seen};
 use super::skip::{Ahead, SPARE_CANDIDATES};
-use super::{BATCH_ROWS, Count, Execution, Held, Output, Values, winnow};
+use super::{BATCH_ROWS, Count, Execution, Feeder, Held, Output, Values, winnow};
 use crate::driver::Executor;
 use crate::heavy::LIGHT_ROWS;
 use crate::program::{Lookup, Pipeline, Recheck, Source, Step, Target, Unnest};
@@ -58,7 +58,9 @@ pub(super) struct Progress {
     misses: usize,
     /// The keys that have reached the lock, if a row may come by both an old and a new index entry.
     met: Option<HashSet<Key>>,
-    /// As [`Pipeline::calls_volatile_routine`].
+    /// Its query runs again for each further row of this.
+    feeder: Option<Box<Feeder>>,
+    /// It has that, or [calls a volatile routine](Pipeline::calls_volatile_routine).
     pub goes_singly: bool,
     /// Then rows wait here for the steps with these places. The last are the furthest on.
     waiting: Vec<(usize, vec::IntoIter<Values>)>,
@@ -166,8 +168,10 @@ impl Executor<'_> {
     ) -> Result<Output> {
         let (is_cursor, is_query) = (wanted == Some(0), matches!(pipeline.source, Source::Query(_)));
         // A query's cursor reads ahead, since until its first row a query can be tried again.
-        let is_lazy =
-            || (is_cursor && !is_query || pipeline.has_effects()) && acquiring_step(pipeline).is_none();
+        let is_lazy = || {
+            (is_cursor && !is_query || pipeline.has_effects() || self.is_fed(pipeline))
+                && acquiring_step(pipeline).is_none()
+        };
         let wanted = wanted.filter(|_| is_lazy()).unwrap_or(ALL);
         let mut progress = self.start(pipeline, execution, wanted).await?;
         // Until a row has been sent, a statement whose locks go wrong can be tried again.
@@ -245,6 +249,7 @@ impl Executor<'_> {
         execution: &Execution,
         wanted: usize,
     ) -> Result<Progress> {
+        let feeder = self.attempt.feeder.take_if(|own| own.feeds(pipeline));
         let mut progress = Progress {
             origin: Origin::Values(0),
             windows: Vec::new(),
@@ -257,7 +262,8 @@ impl Executor<'_> {
             ahead: Ahead::default(),
             misses: 0,
             met: None,
-            goes_singly: pipeline.calls_volatile_routine(),
+            goes_singly: feeder.is_some() || pipeline.calls_volatile_routine(),
+            feeder,
             waiting: Vec::new(),
             reached: HashSet::default(),
         };
@@ -323,19 +329,7 @@ impl Executor<'_> {
                 (progress.origin, progress.seen) = (Origin::Head(head, Default::default()), Some(seen))
             }
             Source::Query(part) => {
-                let is_ask = |step: &Recheck| matches!(step, Recheck::Ask(_));
-                let asks_again = pipeline.lock().is_some_and(|lock| lock.recheck.iter().any(is_ask));
-                (progress.origin, progress.seen) =
-                    match Box::pin(self.route(part, execution, asks_again)).await? {
-                        Route::Found(rows, seen) => (Origin::Found(rows.into_iter()), seen),
-                        Route::Engine(mut query, seen) => {
-                            if self.attempt.is_lone_query {
-                                query.allow_new_start();
-                            }
-                            let rows = self.session.node.engine.run(*query, seen.clone());
-                            (Origin::Query(rows, Default::default()), Some(seen))
-                        }
-                    };
+                (progress.origin, progress.seen) = self.run_query(pipeline, part, execution).await?
             }
         }
         if execution.seen.is_none()
@@ -345,6 +339,27 @@ impl Executor<'_> {
             self.confirm_meanings().await?;
         }
         Ok(progress)
+    }
+
+    /// `part` is the source of `pipeline`.
+    async fn run_query(
+        &mut self,
+        pipeline: &Pipeline,
+        part: &Arc<lg_query::Part>,
+        execution: &Execution,
+    ) -> Result<(Origin, Option<Arc<Seen>>)> {
+        let is_ask = |step: &Recheck| matches!(step, Recheck::Ask(_));
+        let asks_again = pipeline.lock().is_some_and(|lock| lock.recheck.iter().any(is_ask));
+        Ok(match Box::pin(self.route(part, execution, asks_again)).await? {
+            Route::Found(rows, seen) => (Origin::Found(rows.into_iter()), seen),
+            Route::Engine(mut query, seen) => {
+                if self.attempt.is_lone_query {
+                    query.allow_new_start();
+                }
+                let rows = self.session.node.engine.run(*query, seen.clone());
+                (Origin::Query(rows, Default::default()), Some(seen))
+            }
+        })
     }
 
     async fn by_rival(&mut self, lookup: &Lookup, execution: &Execution) -> Result<Option<Origin>> {
@@ -558,7 +573,17 @@ impl Executor<'_> {
                     Box::pin(self.project(exprs, rows, arguments)).await?;
                 }
             }
-            None => progress.origin = Origin::Finished,
+            None => {
+                progress.origin = Origin::Finished;
+                if let (Some(feeder), Source::Query(part), 1..) =
+                    (&mut progress.feeder, &pipeline.source, demand)
+                    && let Some(next) = self.feed(feeder, execution).await?
+                {
+                    (progress.origin, progress.seen) =
+                        Box::pin(self.run_query(pipeline, part, &next)).await?;
+                    return Ok(Some(Vec::new()));
+                }
+            }
         }
         Ok(batch)
     }

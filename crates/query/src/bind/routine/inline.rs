@@ -52,9 +52,13 @@ impl Binder<'_> {
         }
         let effect_of = |id| if id == expr::STABLE_ROUTINE { Effect::None } else { self.system.effect(id) };
         let effect = Effect::of(&body.value, &effect_of);
-        // A volatile function reads at a snapshot of its own.
-        let has_own_snapshot =
-            routine.traits.volatility == Volatility::Volatile && expr::calls_stable_routine(&body.value);
+        // A volatile function reads at a snapshot of its own, unless PostgreSQL inlines it too.
+        let is_plain_sql = routine.language == Language::Sql
+            && !routine.traits.is_strict
+            && routine.traits.settings.is_empty();
+        let has_own_snapshot = routine.traits.volatility == Volatility::Volatile
+            && !is_plain_sql
+            && expr::calls_stable_routine(&body.value);
         let needs_own_call = expr::any_call(&body.value, &[expr::ROUTINE])
             || has_own_snapshot && self.snapshots == Snapshots::Own;
         // An argument must not see the body's settings. And only a whole call can be moved out of a subquery.
@@ -95,6 +99,14 @@ impl Binder<'_> {
         self.routines.called.extend(body.called.into_iter().map(|oid| (None, oid)));
         self.typer.has_passing_constant |= body.has_passing_constant;
         Some(value)
+    }
+
+    /// Whether only its need for a snapshot of its own has kept it from being inlined.
+    pub(super) fn is_wrapper(&mut self, routine: &Routine, args: &[Expr], ty: &Type) -> bool {
+        let snapshots = std::mem::replace(&mut self.snapshots, Snapshots::MayBeShared);
+        let inlined = self.inline(routine, args, ty);
+        self.snapshots = snapshots;
+        inlined.is_some()
     }
 
     /// A statement compiles each body once.

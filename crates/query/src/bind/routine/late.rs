@@ -40,6 +40,7 @@ impl Binder<'_> {
             false => routines.follows_volatile && self.follows_settings(own),
         };
         !routines.called.is_empty()
+            && (!routines.avoids_calls || self.is_in_list() || plan.any_expr(expr::calls_routine))
             && (self.reaches_volatile_routine(plan) || self.is_in_list() && plan.any_expr(may_miss_setting))
             && plan.stands_alone()
             && !self.must_run(plan)
@@ -62,7 +63,7 @@ impl Binder<'_> {
     }
 }
 
-/// For a place that the engine computes. A subquery in a branch stays late, and is refused there.
+/// For a place that the engine computes. A subquery in a branch stays late, so its statement is bound again.
 pub(super) fn run_first(value: &mut Expr) {
     let sure = match value.kind {
         Kind::Case | Kind::Switch | Kind::Coalesce | Kind::Or => 1,

@@ -8,6 +8,7 @@ use super::Binder;
 use crate::bind::Yields;
 use crate::plan::expr::{self, calls_volatile_routine};
 use crate::plan::{Held, Ids, Join, JoinKind, Op, Plan, Rooted, Source};
+use crate::push_conditions;
 
 /// Leaves the first item, and returns the links from the lowest up. Each condition is one.
 fn take_links(plan: &mut Plan) -> Vec<Plan> {
@@ -144,7 +145,7 @@ impl Binder<'_> {
     }
 
     /// A condition for the whole statement: that a row comes to the item `at`. One that leads to the others' rows by its
-    /// results comes before those.
+    /// results comes before those. So does any other, unless they are outer to it or have one row at most, as in PostgreSQL.
     fn reaches_item(&mut self, links: &[Plan], at: usize) -> Option<Expr> {
         let results = links[at].ids();
         let chooses = |link: &Plan| {
@@ -154,15 +155,46 @@ impl Binder<'_> {
             is_test && link.any_expr(|own| own.any(&mut |part| is_key(part) && expr::reads(part, &results)))
         };
         let earlier = if links[at + 1..].iter().any(chooses) { 0 } else { at };
-        let unknown = links[earlier..].iter().filter(|link| is_join(link)).flat_map(Plan::ids).collect();
-        let others = links.iter().enumerate().filter(|(place, link)| *place < earlier || !is_join(link));
-        let others = Vec::from_iter(others.map(|(_, link)| link.clone()));
+        let (mut others, mut unknown) = (Vec::new(), Ids::default());
+        for (place, link) in links.iter().enumerate() {
+            if !is_join(link)
+                || place < earlier && (!may_drop_rows(&links[at]) || self.is_single(link, links))
+            {
+                others.push(link.clone());
+            } else {
+                unknown.extend(link.ids());
+            }
+        }
         let rows = self.copy_without(&others, unknown).filter(Plan::stands_alone)?;
         let found = self.names.column("exists", Type::Int8);
         let plan = rows.then(Op::Limit { offset: expr::int(0), count: expr::int(1) });
         let plan = plan.compute(vec![(found.clone(), expr::int(1))]);
         let shared = self.share(Rooted { plan, columns: vec![found] });
         Some(expr::not(expr::is_null(self.parameter(shared, Yields::Value, Type::Int8))))
+    }
+
+    /// Whether the conditions among `links` leave the item that `join` adds one row at most.
+    fn is_single(&self, join: &Plan, links: &[Plan]) -> bool {
+        let (item, own) = (&join.inputs[1], join.inputs[1].ids());
+        let tests = links.iter().filter(|link| may_drop_rows(link)).flat_map(|link| link.op.exprs());
+        let tests = tests.flat_map(Expr::conjuncts).filter(|test| expr::ids([*test]).is_subset(&own));
+        self.has_one_row_at_most(&push_conditions(item.clone(), tests.cloned().collect()))
+    }
+
+    fn has_one_row_at_most(&self, plan: &Plan) -> bool {
+        match &plan.op {
+            Op::Scan(scan) => {
+                scan.candidates(&self.tables[scan.table], &[], &[]).iter().any(|way| way.access.is_one_key())
+            }
+            Op::Held(Held { source: Source::Shared(index), .. }) => {
+                self.has_one_row_at_most(&push_conditions(self.shared[*index].plan.clone(), Vec::new()))
+            }
+            Op::Limit { count, .. } if *count == expr::int(1) => true,
+            Op::Filter(_) | Op::Compute(_) | Op::Sort { .. } | Op::Lock(_) | Op::Write(_) => {
+                self.has_one_row_at_most(&plan.inputs[0])
+            }
+            _ => plan.has_one_row(),
+        }
     }
 
     /// Those of `links` that can run twice, and without the `unknown` columns. `None` if they would drop no row.

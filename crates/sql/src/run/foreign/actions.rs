@@ -217,6 +217,9 @@ impl Executor<'_> {
     ) -> Result<HashSet<Key>> {
         let (catalog, table) = (self.session.catalog(), rules[0].link.child.clone());
         for rule in rules.iter_mut().filter(|rule| rule.action == KeyAction::SetDefault) {
+            let mut written = rule.columns().iter().flat_map(|&at| &table.columns[at].default);
+            written
+                .try_for_each(|own| crate::resolve::check_may_compute(&catalog, &table.access.owner, own))?;
             let default = |&at: &usize| Vocabulary::beside(&catalog).default(&table, at);
             rule.defaults = rule.columns().iter().map(default).collect::<Result<_>>()?;
         }

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use lg_query::plan::expr::{ROUTINE, as_late};
 use lg_types::{Error, HashMap, Result};
-use lg_value::Value;
+use lg_value::{Expr, Kind, Value};
 
 use super::{Execution, keep_rows, wanted_of};
 use crate::driver::Executor;
@@ -81,6 +82,15 @@ impl Executor<'_> {
                 .for_each(|late| drop(late.values.insert(number, value.clone())));
             Ok(value)
         })
+    }
+
+    /// Whether `expr` may still call a volatile function. A subquery that has run will not do so again.
+    pub(in crate::run) fn may_yet_call(&self, expr: &Expr) -> bool {
+        let has_run = |parameter: &Expr| match (&parameter.kind, &self.attempt.late_stages) {
+            (Kind::Param(number), Some(late)) => late.values.contains_key(number),
+            _ => false,
+        };
+        expr.any(&mut |part| part.kind == Kind::External(ROUTINE) && !as_late(part).is_some_and(has_run))
     }
 
     fn late_stage(&mut self, place: usize) -> Result<&mut LateStage> {
