@@ -242,11 +242,16 @@ def test_a_waiter_tests_again_what_a_stage_has_tested(twins, statement):
         "EXIT WHEN job.id = 15",
     ],
 )
-def test_a_loop_that_leases_in_parts_meets_each_row_once(twins, body):
+@pytest.mark.parametrize("condition", ["true", "blind(id) > (SELECT blind(2))", "is_there(id - 1)"])
+def test_a_loop_that_leases_in_parts_meets_each_row_once(twins, body, condition):
     block = f"""CREATE TABLE jobs (id int PRIMARY KEY, n int); INSERT INTO jobs SELECT generate_series(1, 130), 0;
+        CREATE FUNCTION is_there(x int) RETURNS bool STABLE LANGUAGE sql
+            AS 'SELECT EXISTS (SELECT FROM jobs WHERE id = x AND n = 0)';
         DO $$ DECLARE job record; other record; total int := 0; BEGIN
-            FOR job IN SELECT * FROM jobs ORDER BY id FOR UPDATE LOOP {body}; total := total + job.id; END LOOP;
+            FOR job IN SELECT * FROM jobs WHERE {condition} ORDER BY id FOR UPDATE
+            LOOP {body}; total := total + job.id; END LOOP;
             ALTER TABLE jobs ADD more int;
+            DELETE FROM log;
             INSERT INTO log (entry) SELECT format('%s %s %s', total, sum(id), sum(n)) FROM jobs;
         END $$"""
     ours, theirs = (outcome(db, block) for db in twins)

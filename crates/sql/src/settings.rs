@@ -263,6 +263,14 @@ fn date_order(value: &str) -> Result<Option<DateOrder>> {
 }
 
 impl Settings {
+    /// `None` asks about all.
+    pub fn differ_in(&self, name: Option<&str>, other: &Settings) -> bool {
+        match name.map(str::to_lowercase) {
+            Some(name) => self.values.get(&name) != other.values.get(&name),
+            None => self.values != other.values,
+        }
+    }
+
     pub fn set_all(&mut self, presets: &lg_catalog::Presets) -> Result<()> {
         presets.iter().try_for_each(|(name, value)| self.set(name, value))
     }

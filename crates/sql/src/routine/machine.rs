@@ -39,13 +39,13 @@ pub struct Runner<'a> {
     statements: HashMap<usize, Arc<Statement>>,
     occasion: Option<Occasion<'a>>,
     row_types: RowTypes,
-    /// The names of its loops' open portals, by their numbers.
-    cursors: HashMap<usize, String>,
+    /// The names of its loops' open portals, by their numbers, each with the attempt that it goes on in.
+    cursors: HashMap<usize, (String, Box<driver::Attempt>)>,
 }
 
 impl Drop for Runner<'_> {
     fn drop(&mut self) {
-        self.cursors.values().for_each(|name| drop(self.frame.session.portals.take(name)));
+        self.cursors.values().for_each(|(name, _)| drop(self.frame.session.portals.take(name)));
     }
 }
 
@@ -136,7 +136,6 @@ impl<'a> Runner<'a> {
             {
                 arguments.wanted = Some(rows);
             } else if let Wanted::InParts(_) = request.wanted
-                && program.closed().is_some()
                 && program.body.source().lock().is_some()
                 && program.bodies().all(|body| body.writing().is_none())
             {
@@ -164,9 +163,11 @@ impl<'a> Runner<'a> {
         {
             // As a portal, it is kept from seeing the loop's own writes. No client can spell its name.
             let rest = State::Running(Output { more: output.more.take(), ..Output::done(output.command) });
-            let portals = &mut inner.frame.session.portals;
-            let name = self.cursors.entry(cursor).insert_entry(format!("\0{}", portals.opened()));
-            portals.open(name.get(), rest, None, lg_wire::Formats::TEXT, false)?;
+            let Executor { session, attempt } = inner.frame.executor();
+            let name = format!("\0{}", session.portals.opened());
+            session.portals.open(&name, rest, None, lg_wire::Formats::TEXT, false)?;
+            let left = driver::Attempt { wrote: attempt.wrote, acted: attempt.acted, ..Default::default() };
+            self.cursors.insert(cursor, (name, Box::new(std::mem::replace(attempt, left))));
         }
         inner.frame.executor().answer(&bound.statement, output, request.wanted).await
     }
@@ -210,6 +211,23 @@ fn check_allowed(kind: &Kind, only_reads: Option<&str>) -> Result<()> {
 }
 
 impl Executor<'_> {
+    /// For a loop. The functions that its query calls miss the loop's writes as they would their own statement's.
+    async fn next_part(&mut self, state: &mut State) -> Result<Vec<Vec<Value>>> {
+        let State::Running(output) = state else { return Ok(Vec::new()) };
+        if let Some(writes) = self.attempt.scope.as_ref().and_then(|scope| scope.earlier_writes.clone()) {
+            self.session.txn.show_only(writes);
+            (self.attempt.wrote, self.attempt.lets_routines_write) = (true, true);
+        }
+        while let Some(stream) = &mut output.more {
+            match self.next_rows(stream, LATER_PART).await? {
+                Some(rows) if rows.is_empty() => {}
+                Some(rows) => return Ok(rows),
+                None => output.more = None,
+            }
+        }
+        Ok(Vec::new())
+    }
+
     async fn answer(&mut self, statement: &Statement, mut output: Output, wanted: Wanted) -> Result<Answer> {
         let most = if let Wanted::First(rows) = wanted { rows } else { ALL };
         let (mut rows, mut count, mut held) = (Vec::new(), 0, Held::default());
@@ -336,27 +354,22 @@ impl Machine for Runner<'_> {
 
     fn fetch(&mut self, cursor: usize) -> BoxFuture<'_, Result<Vec<Vec<Value>>>> {
         Box::pin(async move {
-            let (Some(name), mut rows) = (self.cursors.get(&cursor), Vec::new()) else {
-                return Ok(Vec::new());
-            };
-            let mut portal = self.frame.session.portals.take(name)?;
-            if let State::Running(output) = &mut portal.state {
-                while rows.is_empty()
-                    && let Some(stream) = &mut output.more
-                {
-                    match self.frame.executor().next_rows(stream, LATER_PART).await? {
-                        Some(next) => rows = next,
-                        None => output.more = None,
-                    }
-                }
-            }
-            self.frame.session.portals.put_back(name, portal);
-            Ok(rows)
+            let Some((name, attempt)) = self.cursors.get_mut(&cursor) else { return Ok(Vec::new()) };
+            let mut outer = self.frame.executor();
+            let mut frame = outer.nest();
+            let mut executor = Executor { session: frame.session, attempt };
+            let mut portal = executor.session.portals.take(name)?;
+            let rows = executor.next_part(&mut portal.state).await;
+            executor.session.portals.put_back(name, portal);
+            let (wrote, acted) = (attempt.wrote, attempt.acted);
+            let own = frame.executor().attempt;
+            (own.wrote, own.acted) = (wrote, acted);
+            rows
         })
     }
 
     fn close(&mut self, cursor: usize) {
-        if let Some(name) = self.cursors.remove(&cursor) {
+        if let Some((name, _)) = self.cursors.remove(&cursor) {
             // A block that was undone has closed it already.
             _ = self.frame.session.portals.take(&name);
         }

@@ -110,12 +110,28 @@ impl Executor<'_> {
                 let (ty, value) = routine.is_given(own).then(|| given.next()).flatten().unzip();
                 (shape(&own.ty, ty.or(output), &catalog), value.filter(|_| own.mode.is_input()))
             });
-            let mut arguments = Vec::from_iter(arguments);
-            if let Some((_, Value::Text(name))) = given.next() {
-                let collation = lg_value::Collation::named(&name)?;
-                arguments.iter_mut().for_each(|(shape, _)| shape.collation = collation);
+            let (mut arguments, mut in_use) = (Vec::from_iter(arguments), Vec::new());
+            for (_, further) in given {
+                match further {
+                    Value::Text(name) => {
+                        let collation = lg_value::Collation::named(&name)?;
+                        arguments.iter_mut().for_each(|(shape, _)| shape.collation = collation);
+                    }
+                    // The settings that a subquery has used out of its turn. NULL stands for any.
+                    Value::Array(names) => in_use.extend(names),
+                    _ => {}
+                }
             }
-            self.invoke(routine, arguments, &returns, None).await
+            let before = (!in_use.is_empty()).then(|| self.session.settings.clone());
+            let value = self.invoke(routine, arguments, &returns, None).await?;
+            let now = &self.session.settings;
+            if before.is_some_and(|before| in_use.iter().any(|name| now.differ_in(name.as_str(), &before))) {
+                return Err(lg_types::Error::unsupported(
+                    "a function that changes a setting here, for a subquery in the same list,",
+                )
+                .with_detail("Call it in a statement of its own."));
+            }
+            Ok(value)
         })
     }
 

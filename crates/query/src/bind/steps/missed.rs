@@ -1,6 +1,7 @@
 //! A `set_config` that runs out of its order with a subquery must not change a setting that the subquery uses.
 //!
-//! The call is given the names of those settings as further arguments, and refuses to change them.
+//! The call is given the names of those settings as further arguments, and refuses to change them. A volatile function
+//! of a user's is given an array of them.
 
 use lg_value::{Expr, Kind, Type, Value};
 
@@ -25,7 +26,7 @@ impl Binder<'_> {
         list: impl Iterator<Item = &'e mut Expr>,
     ) {
         let list = Vec::from_iter(list);
-        if list.iter().any(|item| self.configures(item)) {
+        if list.iter().any(|item| self.configures(item) || expr::calls_volatile_routine(item)) {
             let given = expr::ids(self.level().fields.iter().map(|field| &field.expr));
             let subqueries = subqueries_among(plan.nodes().into_iter().map(|node| &node.op), &given);
             let mut names = self.settings_of_next_row(plan, list.iter().map(|item| &**item));
@@ -90,7 +91,14 @@ impl Binder<'_> {
         if expr::as_late(part).is_some() {
             return;
         }
-        let missed = if self.is_set_config(part) { names.clone() } else { Vec::new() };
+        let missed = match part.kind {
+            _ if self.is_set_config(part) => names.clone(),
+            Kind::External(expr::ROUTINE) if !names.is_empty() => {
+                let names = names.iter().map(|own| expr::as_constant(own).cloned().unwrap_or_default());
+                vec![Expr::constant(Value::Array(names.collect()), Type::Text.array())]
+            }
+            _ => Vec::new(),
+        };
         part.args.iter_mut().rev().for_each(|arg| self.name_missed(arg, subqueries, names));
         part.args.extend(missed);
         self.name_settings_of_answer(part, subqueries, names);
