@@ -4,6 +4,7 @@
 
 - **Binding** checks each call, inlined or not, if it binds for a role (`System::caller`). Indexes are left out: every plan names all of a table's, and nobody sees their entries.
 - **A call** that is not inlined checks again (`Executor::check_may_call`). So a route that binds without a session can at worst compute an inlined body, which has no rights of its own and which `pg_proc` shows to all.
+  Those that would show its results check the definition's functions first (`check_may_compute`).
 
 A transaction with a snapshot keeps the routines of that snapshot, under the latest rights. A call fails with `40001` if its routine has been dropped, or has been replaced and would run with another role's rights (`Session::check_not_withdrawn`).
 Taking the latest bodies, as PostgreSQL does, was tried first. It joined new bodies to the snapshot's old views and tables, which gave answers that no state had, and put a later migration's functions into dumps.

@@ -5,7 +5,7 @@ Inlining first substituted text unless a listed exception applied, and testers f
 
 | A call | So its inlined body |
 |---|---|
-| Has its own snapshot, if it is volatile | Leaves no call behind, unless that is stable and the statement changes and awaits nothing. A stable body's calls share its snapshot anyway |
+| Has its own snapshot, if it is volatile | Leaves no call behind, unless that is stable, and either PostgreSQL inlines it too or the statement changes and awaits nothing. If a call would be refused, it is inlined and watched. A stable body's calls share its snapshot anyway |
 | Computes every argument first | Still computes one that may fail, or that reads a row beside a varying body. If the body changes a setting, all must be immutable |
 | Fails only for a row that reaches the fault | Has no constant that fails, if it is PL/pgSQL |
 | Needs the caller's rights | Names nothing that the role may not use. Otherwise the call is made, and reports that |

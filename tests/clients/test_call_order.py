@@ -31,6 +31,14 @@ CREATE FUNCTION tenant() RETURNS int STABLE LANGUAGE plpgsql AS $$ BEGIN
     RETURN current_setting('app.tenant')::int; EXCEPTION WHEN OTHERS THEN RETURN NULL; END $$;
 CREATE FUNCTION sign_in(x int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
     PERFORM set_config('app.tenant', x::text, true); RETURN x; END $$;
+CREATE FUNCTION total() RETURNS int STABLE LANGUAGE sql AS 'SELECT sum(n)::int FROM t';
+CREATE FUNCTION in_sql(x int) RETURNS int LANGUAGE sql AS 'SELECT x + total()';
+CREATE FUNCTION in_plpgsql(x int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN x + total(); END';
+CREATE FUNCTION of_tenant(x int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN x + tenant(); END';
+CREATE FUNCTION first_due() RETURNS int LANGUAGE sql AS 'SELECT min(id) FROM due';
+CREATE FUNCTION f_from(x int, least_x int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+    IF x >= least_x THEN PERFORM f(x); END IF; RETURN x; EXCEPTION WHEN OTHERS THEN RETURN 0; END $$;
+CREATE TABLE empty (id int PRIMARY KEY);
 SET app.tenant = 1
 """
 
@@ -156,13 +164,38 @@ MERGE INTO t USING (SELECT 9 id) s ON t.id = s.id WHEN MATCHED THEN UPDATE SET n
 SELECT set_config('app.tenant', '3', true), (SELECT n FROM t WHERE id = tenant())
 SELECT sign_in(3), (SELECT n FROM t WHERE id = current_setting('app.tenant')::int)
 SELECT sign_in(3), (SELECT n FROM t WHERE id = tenant()), 3 IN (SELECT tenant())
+SELECT count(*) FROM empty, f(7)
+WITH new AS (SELECT f(7)) DELETE FROM empty USING new
+WITH new AS (SELECT f(7)) SELECT * FROM t, new WHERE id IN (8, 9)
+WITH gone AS (DELETE FROM t WHERE id = 9 RETURNING id) SELECT * FROM gone, blind(7)
+WITH me AS (SELECT first_due() x)
+  SELECT t.id, u.id FROM t LEFT JOIN u ON u.id = t.id AND (u.n = 2 OR u.id = (SELECT x FROM me))
+WITH me AS (SELECT blind(2) x)
+  SELECT id FROM me, t WHERE EXISTS (SELECT FROM u WHERE u.id = t.id AND (n = 2 OR id = (SELECT x FROM me)))
+WITH calls AS (SELECT blind(id) x FROM t) SELECT x FROM calls JOIN u ON u.id = x LIMIT 100
+UPDATE t SET n = (SELECT n FROM u WHERE u.id = t.id) WHERE f(id) > 0
+UPDATE t SET n = CASE WHEN f(id) IN (SELECT id FROM due) THEN 0 END
+INSERT INTO t SELECT id + 10, x FROM (SELECT id, f(id) x FROM u) s LEFT JOIN due USING (id)
+INSERT INTO t SELECT id + 10, x FROM (SELECT id, f(n) x FROM t) s LEFT JOIN due USING (id) RETURNING *
+MERGE INTO t USING (SELECT id + 2 id, f(id) x FROM due) s ON t.id = s.id WHEN MATCHED THEN UPDATE SET n = x
+  WHEN NOT MATCHED THEN INSERT VALUES (s.id, x)
+INSERT INTO t SELECT id + 10, CASE WHEN id > 2 THEN (SELECT f(7)) ELSE 1 END FROM u
+WITH new AS (INSERT INTO t SELECT id + 10, x FROM (SELECT id, f(id) x FROM u) s LEFT JOIN due USING (id) RETURNING *)
+  TABLE new
+UPDATE t SET n = in_sql(id) RETURNING in_sql(0)
+UPDATE t SET n = in_plpgsql(id) RETURNING in_plpgsql(0)
+UPDATE t SET n = 0 WHERE EXISTS (SELECT FROM u WHERE of_tenant(u.n) = t.id)
+UPDATE t SET n = 0 WHERE id = 2 AND EXISTS (SELECT FROM u WHERE in_plpgsql(u.n) > t.id)
+UPDATE t SET n = 0 WHERE f_from(id, 3) <> 2
+DELETE FROM t WHERE f_from(id, 9) > 1 RETURNING id
 """
 
 # Leasegrid would make these calls for all rows at once, and the function could tell.
 REFUSED = """
-UPDATE t SET n = (SELECT n FROM u WHERE u.id = t.id) WHERE f(id) > 0
-UPDATE t SET n = CASE WHEN f(id) IN (SELECT id FROM due) THEN 0 END
-INSERT INTO t SELECT id + 10, x FROM (SELECT id, f(id) x FROM u) s LEFT JOIN due USING (id)
+UPDATE t SET n = (SELECT n FROM u WHERE u.id = t.id) WHERE f_from(id, 2) > 0
+INSERT INTO t SELECT id + 10, x FROM (SELECT id, f(id) x FROM u) s LEFT JOIN due USING (id) LIMIT 9
+UPDATE t SET n = 0 RETURNING in_plpgsql(id), (SELECT n FROM u WHERE u.id = t.id)
+UPDATE t SET n = 0 WHERE EXISTS (SELECT FROM u WHERE in_plpgsql(u.n) > t.id)
 SELECT id, (SELECT n FROM u WHERE u.id = t.id) FROM t WHERE blind(id) > 0 LIMIT 1
 SELECT id FROM t WHERE id < 9 OR id IN (SELECT blind(id) FROM due)
 SELECT set_config('app.tenant', '3', true), (SELECT n FROM u WHERE u.id = t.id AND u.n = tenant()) FROM t

@@ -127,9 +127,9 @@ impl Binder<'_> {
                 routine.returns_set && !matches!(clause, Clause::Select | Clause::From),
                 &format!("a set-returning function in {}", clause.name()),
             ),
-            // It would run after all rows are written, if there is a subquery beside it.
+            // It would run after all rows are written, if there is a subquery beside it. 0.6.0 took a formula.
             (
-                is_volatile && clause == Clause::Scalar("RETURNING") && !self.is_wrapper(routine, &args, &ty),
+                is_volatile && clause == Clause::Scalar("RETURNING") && self.formula_of(routine).is_none(),
                 "a volatile function of a user's in RETURNING",
             ),
         ])?;

@@ -45,11 +45,11 @@ impl Namespace<'_> {
             Ok(bound) => bound.misplaces_call(),
             Err(error) => error.state == SqlState::FEATURE_NOT_SUPPORTED,
         };
-        let mut shared = bind(Snapshots::MayBeShared, false);
-        let avoids_calls = self.catalog.has_routines() && is_refused(&shared);
-        if avoids_calls {
-            shared = bind(Snapshots::MayBeShared, true);
-        }
+        let best = |snapshots| match bind(snapshots, false) {
+            first if self.catalog.has_routines() && is_refused(&first) => bind(snapshots, true),
+            first => first,
+        };
+        let shared = best(Snapshots::MayBeShared);
         let effect_of = |id| if id == STABLE_ROUTINE { Effect::None } else { self.system.effect(id) };
         let acts = |op: &Op| {
             matches!(op, Op::Lock(_) | Op::Write(_))
@@ -58,7 +58,7 @@ impl Namespace<'_> {
         if !shared.as_ref().is_ok_and(|own| own.shares_snapshot && own.ops().any(acts)) {
             return shared;
         }
-        let own = bind(Snapshots::Own, avoids_calls);
+        let own = best(Snapshots::Own);
         if is_refused(&own) { shared } else { own }
     }
 }

@@ -153,6 +153,11 @@ pub fn only_reads(expr: &Expr) -> bool {
     Effect::of(expr, &of_call) == Effect::None
 }
 
+/// Apart from what users' functions may do.
+pub fn acts_itself(expr: &Expr) -> bool {
+    expr.any(&mut |part| matches!(part.kind, Kind::External(id) if !is_routine(part) && effect_of_call(id) != Effect::None))
+}
+
 pub fn uses_lease(expr: &Expr) -> bool {
     expr.any(&mut |part| matches!(part.kind, Kind::External(id) if signature::call_numbered(id) == Some(Call::Use)))
 }

@@ -67,6 +67,8 @@ pub struct Attempt {
     pub is_spent: bool,
     /// Code may draw from sequences between its rows, so it takes no values ahead.
     pub draws_singly: bool,
+    /// It is calling ahead of a row's turn, so code that does more than compute must stop before that.
+    pub calls_ahead: bool,
     /// It can start again at any point, so a snapshot that it shares may be a guess.
     pub may_guess: bool,
     /// It is a client's first attempt at one query with no effects, whose snapshot nothing else uses.

@@ -32,10 +32,8 @@ fn needs_session(plan: &Plan) -> bool {
 
 /// Apart from what users' functions may do.
 pub fn changes_anything(bound: &Bound) -> bool {
-    let acts = |own: &Expr| {
-        own.any(&mut |part| matches!(part.kind, Kind::External(id) if !call::is_routine(part) && call::effect_of_call(id) != Effect::None))
-    };
-    let changes = |op: &Op| matches!(op, Op::Lock(_) | Op::Write(_)) || op.exprs().into_iter().any(acts);
+    let changes =
+        |op: &Op| matches!(op, Op::Lock(_) | Op::Write(_)) || op.exprs().into_iter().any(call::acts_itself);
     bound.shared.iter().chain([&bound.root]).flat_map(|rooted| rooted.plan.ops()).any(changes)
 }
 

@@ -541,6 +541,18 @@ impl Pipeline {
             || self.steps.iter().any(|step| matches!(step, Step::Project(exprs) if calls(exprs)))
     }
 
+    /// The place of its lock, if volatile functions only test the rows on their way there.
+    pub fn lock_after_calls(&self) -> Option<usize> {
+        let place = self.steps.iter().position(|step| !matches!(step, Step::Filter(_) | Step::Project(_)))?;
+        let is_plain =
+            |step: &Step| matches!(step, Step::Project(exprs) if !exprs.iter().any(expr::calls_routine));
+        (matches!(self.steps[place], Step::Lock(_))
+            && self.steps[place + 1..].iter().all(is_plain)
+            && self.calls_volatile_routine()
+            && !self.exprs().into_iter().any(call::acts_itself))
+        .then_some(place)
+    }
+
     /// What it computes besides `exprs`: the keys to look up, and its rechecks.
     fn finding_exprs(&self) -> Vec<&Expr> {
         let mut all = match &self.source {

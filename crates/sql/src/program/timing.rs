@@ -48,7 +48,7 @@ impl Early {
             may_be_unreached: self.may_be_unreached && other.may_be_unreached,
             may_be_cut_short: self.may_be_cut_short && other.may_be_cut_short,
             is_streamed: self.is_streamed || other.is_streamed,
-            ..Early::default()
+            ..self
         }
     }
 
@@ -68,6 +68,11 @@ impl Early {
         for (index, unlimited) in own_limit(root).into_iter().flat_map(|(_, rows)| find(rows)) {
             found.entry(index).and_modify(|own| own.only_at_limit = !unlimited.may_be_cut_short);
         }
+        let plans = shared.iter().map(|own| &own.plan).chain([root]);
+        let reads = Vec::from_iter(plans.flat_map(Plan::shared_reads));
+        for (index, own) in &mut found {
+            own.can_feed &= reads.iter().filter(|read| *read == index).count() == 1;
+        }
         found
     }
 
@@ -82,7 +87,10 @@ impl Early {
         for (place, input) in plan.inputs.iter().enumerate() {
             let own = match &plan.op {
                 Op::Sort { .. } | Op::Aggregate(_) | Op::Window(_) => Early::at_once(self.may_be_unreached),
-                Op::Join(_) if place > 0 => Early::at_once(self.may_be_unreached),
+                // PostgreSQL may hash either side of a full join.
+                Op::Join(join) if place > 0 || join.kind == JoinKind::Full => {
+                    Early::at_once(self.may_be_unreached)
+                }
                 Op::Union { .. } if place > 0 => {
                     Early { may_be_unreached: self.may_be_cut_short, can_feed, ..self }
                 }

@@ -146,6 +146,9 @@ impl<'a> Runner<'a> {
         if !only_reads && self.frame.session.transaction.nesting.reads_at_guess() {
             return Err(lg_txn::needs_real_snapshot());
         }
+        if !only_reads || matches!(&statement.kind, Kind::Planned(own) if !own.program.sources.is_empty()) {
+            self.frame.session.transaction.nesting.check_is_in_turn()?;
+        }
         let (mut executor, mut bound) =
             (self.frame.executor(), Bound { statement, arguments, simple: None, untold: None });
         if let (Some(Command::Define(_)), Some(variables)) = (bound.statement.command(), request.variables) {
@@ -382,6 +385,7 @@ impl Machine for Runner<'_> {
     fn tell(&mut self, level: Level, message: Error) -> BoxFuture<'_, Result<()>> {
         Box::pin(async move {
             let session = &mut *self.frame.session;
+            session.transaction.nesting.check_is_in_turn()?;
             // It is an answer like any other, and is sent even if the statement then fails.
             match level {
                 Level::Warning => session.check_answer().await.map(|()| session.warn(message)),

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use lg_catalog::{Catalog, Declared, Oid, Routine, Variables, Volatility};
 use lg_routine::{Code, Shape};
-use lg_types::{Result, error};
+use lg_types::{Error, Result, SqlState, error};
 use lg_value::{Type, Value};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -32,6 +32,8 @@ use crate::heavy::LIGHT_TEXT_BYTES;
 const MAX_DEPTH: usize = 200;
 /// The threads that serve sessions have a quarter of the stack that the others do.
 const LIGHT_DEPTH: usize = 32;
+/// Stops code that was [called ahead](crate::driver::Attempt::calls_ahead). No handler catches it, and no client sees it.
+pub const OUT_OF_TURN: SqlState = SqlState(*b"XXL01");
 const CACHE_BYTES: u64 = 16 << 20;
 const CODE_BYTES_PER_CHARACTER: usize = 16;
 
@@ -56,6 +58,18 @@ pub struct Nesting {
     reads: Option<Reads>,
     /// One of them is a trigger, or is called by a statement that writes.
     is_for_write: bool,
+    is_called_ahead: bool,
+}
+
+impl Nesting {
+    /// Call before code reads a table, or does anything that could be noticed.
+    fn check_is_in_turn(&self) -> Result<()> {
+        if self.is_called_ahead {
+            Err(Error::new(OUT_OF_TURN, "a function must wait for its row's turn"))
+        } else {
+            Ok(())
+        }
+    }
 }
 
 /// A node's compiled bodies. Each goes by the address of its definition, which it keeps alive.
@@ -126,7 +140,7 @@ impl Executor<'_> {
             let value = self.invoke(routine, arguments, &returns, None).await?;
             let now = &self.session.settings;
             if before.is_some_and(|before| in_use.iter().any(|name| now.differ_in(name.as_str(), &before))) {
-                return Err(lg_types::Error::unsupported(
+                return Err(Error::unsupported(
                     "a function that changes a setting here, for a subquery in the same list,",
                 )
                 .with_detail("Call it in a statement of its own."));
@@ -180,6 +194,7 @@ impl Executor<'_> {
         };
         let before = frame.session.settings.clone();
         for (name, value) in &routine.traits.settings {
+            frame.session.transaction.nesting.check_is_in_turn()?;
             frame.session.set(name, Some(value), true)?;
         }
         let mut runner = Runner::new(frame, occasion);
@@ -225,13 +240,14 @@ impl Executor<'_> {
         // A row that was fetched ahead would not show the routine's own writes.
         self.session.granted = Default::default();
         self.session.txn.note_further_reads();
-        let (level, scope) = (self.attempt.level_for_code, self.scope());
+        let (level, is_ahead, scope) = (self.attempt.level_for_code, self.attempt.calls_ahead, self.scope());
         let (reads, is_for_write) = (scope.reads.clone(), scope.writes() || level.is_some());
         let frame = self.nest();
         level.into_iter().for_each(|level| frame.session.read_at(level));
         let nesting = &mut frame.session.transaction.nesting;
         (nesting.depth, nesting.reads) = (nesting.depth + 1, Some(reads));
         nesting.is_for_write |= is_for_write;
+        nesting.is_called_ahead |= is_ahead;
         Ok(frame)
     }
 }

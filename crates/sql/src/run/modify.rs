@@ -59,14 +59,16 @@ impl Executor<'_> {
         // A volatile function sees the rows before its own.
         let sets = merge.iter().flat_map(|own| &own.steps).map(|step| &step.set).chain([set]);
         let returns_late = writing.returns_late();
-        let values = sets.flatten().flatten().map(|(_, value)| value);
-        let calls = |own: &Self| returns_late || values.clone().any(|value| own.may_yet_call(value));
+        let values = SmallVec::<[_; 8]>::from_iter(sets.flatten().flatten().map(|(_, value)| value));
+        let calls = |own: &Self| returns_late || values.iter().any(|value| own.may_yet_call(value));
         let mut found = Vec::new();
         let mut progress = self.start(source, execution, ALL).await?;
         let always_by_rows = writing.goes_by_rows() || progress.goes_singly;
         let mut by_rows = always_by_rows || calls(self);
         if progress.goes_singly {
             Box::pin(self.hide_from_source(&mut progress)).await?;
+            progress.tests_ahead =
+                source.lock_after_calls().filter(|_| !writing.goes_by_rows() && !calls(self));
         }
         loop {
             let rows = self.advance(source, execution, &mut progress, ALL).await?;

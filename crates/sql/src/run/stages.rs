@@ -247,6 +247,8 @@ impl Executor<'_> {
             program.writes_ahead == 0 && stages.iter().any(|own| own.body.writing().is_some());
         let (mut unwritten, mut doubts) =
             (has_returning.then(|| self.session.txn.all_writes()), Doubts::default());
+        doubts.is_out_of_turn =
+            program.shares_snapshot || has_returning && program.body.is_interrupted_by_row();
         (self.attempt.late_stages, self.attempt.feeder) = (None, None);
         // A late stage too reads as of the statement's start.
         if execution.seen.is_none()

@@ -20,6 +20,7 @@ use super::{BATCH_ROWS, Count, Execution, Feeder, Held, Output, Values, winnow};
 use crate::driver::Executor;
 use crate::heavy::LIGHT_ROWS;
 use crate::program::{Lookup, Pipeline, Recheck, Source, Step, Target, Unnest};
+use crate::routine::OUT_OF_TURN;
 use crate::session::{Meanings, State};
 
 /// A demand for every row.
@@ -64,6 +65,8 @@ pub(super) struct Progress {
     pub goes_singly: bool,
     /// Then rows wait here for the steps with these places. The last are the furthest on.
     waiting: Vec<(usize, vec::IntoIter<Values>)>,
+    /// The place of its lock, for as long as the calls before that only compute. Their rows can be leased together.
+    pub tests_ahead: Option<usize>,
     /// The keys that a write has dealt with. A join may reach one again.
     pub reached: HashSet<Key>,
 }
@@ -265,6 +268,7 @@ impl Executor<'_> {
             goes_singly: feeder.is_some() || pipeline.calls_volatile_routine(),
             feeder,
             waiting: Vec::new(),
+            tests_ahead: None,
             reached: HashSet::default(),
         };
         for (place, step) in pipeline.steps.iter().enumerate() {
@@ -466,6 +470,13 @@ impl Executor<'_> {
                 }
                 (pipeline.lead(), batch)
             };
+            let (first, batch) = match progress.tests_ahead.filter(|_| progress.feeder.is_none()) {
+                Some(lock) => (
+                    lock,
+                    Box::pin(self.test_ahead(pipeline, first..lock, batch, execution, progress)).await?,
+                ),
+                None => (first, batch),
+            };
             let batch = self.pass(pipeline, first..gathered, batch, execution, progress).await?;
             if acquires.is_none() {
                 return Ok(Some(batch));
@@ -476,6 +487,31 @@ impl Executor<'_> {
             return Ok(None);
         }
         Box::pin(self.pass(pipeline, gathered..steps.len(), rows, execution, progress)).await.map(Some)
+    }
+
+    /// Takes `first` and the rows that wait behind it through `steps`, up to one whose call does more than compute.
+    async fn test_ahead(
+        &mut self,
+        pipeline: &Pipeline,
+        steps: std::ops::Range<usize>,
+        mut first: Vec<Values>,
+        execution: &Execution,
+        progress: &mut Progress,
+    ) -> Result<Vec<Values>> {
+        let mut passed = Vec::new();
+        while let Some(row) = first.pop().or_else(|| Some(progress.next_waiting(steps.end, ALL)?.1)) {
+            self.session.venue.pause().await;
+            self.attempt.calls_ahead = true;
+            let rows = self.pass(pipeline, steps.clone(), vec![row.clone()], execution, progress).await;
+            self.attempt.calls_ahead = false;
+            if rows.as_ref().is_err_and(|error| error.state == OUT_OF_TURN) {
+                progress.waiting.push((steps.start, vec![row].into_iter()));
+                progress.tests_ahead = None;
+                break;
+            }
+            passed.extend(rows?);
+        }
+        Ok(passed)
     }
 
     /// [`Executor::take`], but only rows that it could lease.

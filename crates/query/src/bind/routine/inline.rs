@@ -101,16 +101,8 @@ impl Binder<'_> {
         Some(value)
     }
 
-    /// Whether only its need for a snapshot of its own has kept it from being inlined.
-    pub(super) fn is_wrapper(&mut self, routine: &Routine, args: &[Expr], ty: &Type) -> bool {
-        let snapshots = std::mem::replace(&mut self.snapshots, Snapshots::MayBeShared);
-        let inlined = self.inline(routine, args, ty);
-        self.snapshots = snapshots;
-        inlined.is_some()
-    }
-
     /// A statement compiles each body once.
-    fn formula_of(&mut self, routine: &Routine) -> Option<Arc<Formula>> {
+    pub(super) fn formula_of(&mut self, routine: &Routine) -> Option<Arc<Formula>> {
         let work = &mut self.routines.work;
         let compile = || {
             work.body_bytes += routine.body.len();

@@ -20,6 +20,8 @@ pub(super) struct Doubts {
     read: Vec<(TableId, Unsaved, usize)>,
     /// One has written for a row that the statement's limit may cut off.
     has_written: bool,
+    /// One reads before all of the statement's writes, or after them all.
+    pub is_out_of_turn: bool,
 }
 
 /// A stage that has given only its first row. The write that reads it asks for each of the others, and runs its query again.
@@ -144,9 +146,8 @@ impl Executor<'_> {
         let txn = &self.session.txn;
         let is_outdated =
             |(id, writes, loads): &_| txn.unsaved_writes(*id) != *writes || txn.loaded(*id).len() != *loads;
-        // An inlined one has read before the first row was written.
-        let is_shared = program.shares_snapshot && !matches!(output.count, Count::Affected(0 | 1));
-        if doubts.read.iter().any(is_outdated) || is_shared && self.has_code_read_target(program) {
+        let skips_writes = doubts.is_out_of_turn && !matches!(output.count, Count::Affected(0 | 1));
+        if doubts.read.iter().any(is_outdated) || skips_writes && self.has_code_read_target(program) {
             return Err(refused(OUTDATED_READ));
         }
         Ok(())
