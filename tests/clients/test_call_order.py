@@ -182,6 +182,7 @@ MERGE INTO t USING (SELECT id + 2 id, f(id) x FROM due) s ON t.id = s.id WHEN MA
 INSERT INTO t SELECT id + 10, CASE WHEN id > 2 THEN (SELECT f(7)) ELSE 1 END FROM u
 WITH new AS (INSERT INTO t SELECT id + 10, x FROM (SELECT id, f(id) x FROM u) s LEFT JOIN due USING (id) RETURNING *)
   TABLE new
+UPDATE t SET n = 0 RETURNING in_plpgsql(id), (SELECT n FROM u WHERE u.id = t.id)
 UPDATE t SET n = in_sql(id) RETURNING in_sql(0)
 UPDATE t SET n = in_plpgsql(id) RETURNING in_plpgsql(0)
 UPDATE t SET n = 0 WHERE EXISTS (SELECT FROM u WHERE of_tenant(u.n) = t.id)
@@ -194,7 +195,7 @@ DELETE FROM t WHERE f_from(id, 9) > 1 RETURNING id
 REFUSED = """
 UPDATE t SET n = (SELECT n FROM u WHERE u.id = t.id) WHERE f_from(id, 2) > 0
 INSERT INTO t SELECT id + 10, x FROM (SELECT id, f(id) x FROM u) s LEFT JOIN due USING (id) LIMIT 9
-UPDATE t SET n = 0 RETURNING in_plpgsql(id), (SELECT n FROM u WHERE u.id = t.id)
+UPDATE t SET n = 1 RETURNING in_plpgsql((SELECT n FROM u WHERE u.id = t.id))
 UPDATE t SET n = 0 WHERE EXISTS (SELECT FROM u WHERE in_plpgsql(u.n) > t.id)
 SELECT id, (SELECT n FROM u WHERE u.id = t.id) FROM t WHERE blind(id) > 0 LIMIT 1
 SELECT id FROM t WHERE id < 9 OR id IN (SELECT blind(id) FROM due)

@@ -78,6 +78,22 @@ INSERT INTO t VALUES (1, 'CREATE TABLE c (t int REFERENCES t)'), (2, 'GRANT SELE
 INSERT INTO c VALUES (2) ¦ INSERT INTO c VALUES (3) ¦ INSERT INTO t VALUES (3, 'ALTER TABLE t ADD n int')
 UPDATE t SET id = 7, command = 'CREATE TABLE d (t int REFERENCES t); INSERT INTO d VALUES (2)' WHERE id = 1 ¦ TABLE t
 
+plpgsql_settings
+CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)
+CREATE FUNCTION many() RETURNS int LANGUAGE plpgsql AS 'DECLARE n int; BEGIN SELECT 1 INTO n FROM t; RETURN n; END'
+CREATE FUNCTION wide() RETURNS int LANGUAGE plpgsql AS 'DECLARE n int; BEGIN SELECT 1, 2 INTO n; RETURN n; END'
+SELECT many(), wide() ¦ SET plpgsql.extra_errors = too_many_rows ¦ SELECT many() ¦ SELECT wide()
+SET plpgsql.extra_errors = 'all' ¦ SELECT wide() ¦ RESET ALL ¦ SET plpgsql.extra_warnings = 'all' ¦ SELECT many()
+DO 'BEGIN ASSERT false; END' ¦ SET plpgsql.check_asserts = off ¦ DO 'BEGIN ASSERT false; END'
+SET plpgsql.variable_conflict = use_variable ¦ DO 'DECLARE id int := 2; BEGIN DELETE FROM t WHERE t.id = id; END'
+DO '#variable_conflict error DECLARE id int := 1; BEGIN DELETE FROM t WHERE t.id = id; END' ¦ TABLE t
+
+like_row_types
+CREATE TABLE cats (a int); CREATE TABLE dogs (a int); INSERT INTO dogs VALUES (1); CREATE TYPE fish AS (a int)
+CREATE FUNCTION noise(cats) RETURNS text RETURN 'mew'; CREATE FUNCTION noise(dogs) RETURNS text RETURN 'woof'
+CREATE FUNCTION noise(fish) RETURNS text RETURN '' ¦ CREATE VIEW v AS SELECT noise(d) FROM dogs d ¦ TABLE v
+SELECT noise(dogs), noise(ROW(1)::cats), noise(ROW(1)::fish) FROM dogs
+
 rights_in_bodies
 CREATE SCHEMA hidden; CREATE SEQUENCE hidden.s; GRANT ALL ON hidden.s TO ann; CREATE TYPE hidden.e AS ENUM ('x')
 CREATE FUNCTION hidden.one() RETURNS int LANGUAGE sql AS 'SELECT 1'

@@ -21,7 +21,6 @@ pub struct Builder {
     pub code: Code,
     /// The outermost first.
     pub scopes: Vec<Scope>,
-    pub precedence: Precedence,
     pub returns_set: bool,
     pub returns_nothing: bool,
     /// The slots of `$1` and so on.
@@ -89,7 +88,6 @@ impl Builder {
         Builder {
             code: Code::default(),
             scopes: vec![Scope { label, ..Scope::default() }],
-            precedence: Precedence::Neither,
             returns_set: false,
             returns_nothing: true,
             numbered: Vec::new(),
@@ -230,7 +228,8 @@ impl Builder {
             }
         }
         sources.iter().flatten().for_each(|own| self.trigger_arguments.note_read(own.slot));
-        let variables = (!names.is_empty()).then(|| Arc::new(Variables::new(names, self.precedence)));
+        let variables = (!names.is_empty())
+            .then(|| Arc::new(Variables::new(names, self.code.precedence.unwrap_or(Precedence::Neither))));
         self.statements += 1;
         Ok(Sql { number: self.statements - 1, text, variables, sources })
     }

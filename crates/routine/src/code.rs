@@ -23,6 +23,8 @@ pub struct Code {
     pub(crate) parameters: usize,
     pub(crate) outputs: Vec<Slot>,
     pub(crate) found: Slot,
+    /// Between variables and columns. `None` leaves that to a setting.
+    pub(crate) precedence: Option<lg_catalog::Precedence>,
     /// The errors of the parts that use what Leasegrid lacks.
     pub refusals: Vec<Error>,
 }

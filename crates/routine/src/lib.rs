@@ -12,6 +12,7 @@ mod machine;
 mod plpgsql;
 mod raise;
 mod run;
+mod settings;
 mod trigger_arguments;
 mod variable;
 
@@ -32,7 +33,7 @@ pub fn compile(routine: &Routine) -> Result<Code> {
     match routine.language {
         Language::PlPgSql => plpgsql::compile(&routine.body, builder),
         Language::Sql => {
-            builder.precedence = Precedence::Column;
+            builder.code.precedence = Some(Precedence::Column);
             let mut statements = lg_syntax::statements(&routine.body).peekable();
             while let Some(text) = statements.next() {
                 let is_result = statements.peek().is_none() && !builder.returns_nothing;

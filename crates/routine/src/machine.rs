@@ -36,6 +36,8 @@ pub trait Machine: Send {
 
     fn context(&self) -> Context;
 
+    fn setting(&self, name: &str) -> Option<&str>;
+
     fn tell(&mut self, level: Level, message: Error) -> BoxFuture<'_, Result<()>>;
 
     /// Comes before each step, so that a loop leaves time for others, and for a cancel.

@@ -67,7 +67,7 @@ impl Call<'_> {
     }
 
     pub(crate) async fn assert(&mut self, condition: &Sql, message: Option<&Sql>) -> Result<()> {
-        if self.holds(condition).await? {
+        if !self.checks_asserts() || self.holds(condition).await? {
             return Ok(());
         }
         let text = if let Some(message) = message { self.text_of(message).await? } else { None };

@@ -26,6 +26,8 @@ pub struct Call<'a> {
     guards: Vec<Guard<'a>>,
     caught: BTreeMap<Slot, Error>,
     row_count: u64,
+    /// What a setting has put in place of its statements' own.
+    precedence: Option<Precedence>,
 }
 
 /// As [`Step::Guard`].
@@ -75,8 +77,9 @@ pub async fn run(
     cells.resize(code.variables.len(), Cell::new(Shape::default(), Value::Null));
     cells[code.found] = Cell::new(Type::Bool.into(), false.into());
     let (set, (loops, guards, caught, row_count)) = (returns_set.then(Vec::new), Default::default());
+    let precedence = crate::settings::precedence(machine).filter(|_| code.precedence.is_none());
     let (mut call, mut next) =
-        (Call { machine, code, cells, returns, set, loops, guards, caught, row_count }, 0);
+        (Call { machine, code, cells, returns, set, loops, guards, caught, row_count, precedence }, 0);
     for slot in checked {
         call.assign(&Source { slot, field: None }, call.cells[slot].held.clone()).await?;
     }
@@ -261,9 +264,12 @@ impl<'a> Call<'a> {
         };
         let (types, values): (Vec<_>, _) =
             sql.sources.iter().map(read).map(|own| (own.ty, own.value)).unzip();
-        let collated = self.collated(sql, &types);
+        let mut own = self.collated(sql, &types);
+        if let Some((precedence, plain)) = self.precedence.zip(own.as_deref().or(sql.variables.as_deref())) {
+            own = Some(Arc::new(Variables { precedence, ..plain.clone() }));
+        }
         let (text, number, variables) =
-            (&sql.text, Some(sql.number), collated.as_ref().or(sql.variables.as_ref()));
+            (&sql.text, Some(sql.number), own.as_ref().or(sql.variables.as_ref()));
         let answer = self.machine.run(Request { text, number, variables, types, values, wanted }).await;
         // The binder has taken the name of a field that is missing for that of a table's column.
         answer.map_err(|error| {
@@ -345,10 +351,11 @@ impl<'a> Call<'a> {
 
     async fn run_statement(&mut self, query: &Query, into: Option<&Destination>) -> Result<()> {
         let written = if let Query::Written(sql) = query { Some(sql) } else { None };
+        let counts_rows = into.is_some() && written.is_some() && self.has_extra("too_many_rows");
         let wanted = match into {
             // `EXECUTE` runs a query to its end, so the calls of its later rows are made too.
             Some(_) if written.is_none() => Wanted::All,
-            Some(into) => Wanted::First(1 + usize::from(into.is_strict)),
+            Some(into) => Wanted::First(1 + usize::from(into.is_strict || counts_rows)),
             None if written.is_some() => Wanted::First(1),
             None => Wanted::Count,
         };
@@ -368,8 +375,13 @@ impl<'a> Call<'a> {
             return Err(error!(SYNTAX_ERROR, "INTO used with a command that cannot return data"));
         } else if answer.rows.is_empty() && *is_strict {
             return Err(Error::new(SqlState(*b"P0002"), "query returned no rows"));
-        } else if answer.count > Some(1) && (*is_strict || answer.is_write && written.is_some()) {
-            return Err(Error::new(SqlState(*b"P0003"), "query returned more than one row"));
+        } else if answer.count > Some(1) {
+            let error = Error::new(SqlState(*b"P0003"), "query returned more than one row");
+            if *is_strict || answer.is_write && written.is_some() {
+                return Err(error);
+            } else if counts_rows {
+                self.report_extra("too_many_rows", error).await?;
+            }
         }
         let first = std::mem::take(&mut answer.rows).into_iter().next();
         let row = first.unwrap_or_else(|| vec![Value::Null; answer.columns().len()]);

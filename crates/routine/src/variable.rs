@@ -177,6 +177,10 @@ impl Call<'_> {
             return self.assign(only, row).await;
         }
         let mut fields = row.into_fields().into_iter();
+        if fields.len() != targets.len() {
+            let message = "number of source and target fields in assignment does not match";
+            self.report_extra("strict_multi_assignment", error!(DATATYPE_MISMATCH, "{message}")).await?;
+        }
         for target in targets {
             self.assign(target, fields.next().unwrap_or(Typed { ty: Type::Text, value: Value::Null }))
                 .await?;

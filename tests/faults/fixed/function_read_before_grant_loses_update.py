@@ -14,11 +14,14 @@ from shared import shared_cluster
 CONTROL = os.environ.get("CONTROL") == "1"
 SCHEMA = """
 CREATE TABLE stock (id int PRIMARY KEY, n int);
-INSERT INTO stock VALUES (1, 0), (2, 0);
+INSERT INTO stock VALUES (1, 0), (2, 0), (3, 0);
 CREATE FUNCTION amount(item int) RETURNS int LANGUAGE sql AS 'SELECT n FROM stock WHERE id = item';
+CREATE FUNCTION copied(item int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+    CREATE TEMP TABLE seen AS SELECT n FROM stock WHERE id = item; RETURN (SELECT n FROM seen); END $$;
 CREATE FUNCTION item(item int) RETURNS SETOF stock STABLE LANGUAGE sql AS 'SELECT * FROM stock WHERE id = item'
 """
 AMOUNT = "(SELECT n FROM stock WHERE id = 1)" if CONTROL else "amount(1)"
+COPIED = "(SELECT n FROM stock WHERE id = 3)" if CONTROL else "copied(3)"
 ITEM = "stock WHERE id = 2" if CONTROL else "item(2)"
 # Each with its key, and the one number that it may return once the holder has added 100.
 CASES = [
@@ -29,6 +32,7 @@ CASES = [
         "101",
     ),
     (2, f"SELECT n, lease_acquire('stock', 2, wait => '60s', ttl => '60s') FROM {ITEM}", "100"),
+    (3, f"SELECT {COPIED}, lease_acquire('stock', 3, wait => '60s', ttl => '60s')", "100"),
 ]
 
 

@@ -211,12 +211,13 @@ impl<'a> Parser<'a> {
         if !self.eat("variable_conflict") {
             return Err(Error::unsupported(format_args!("the directive #{}", self.peek())));
         }
-        self.out.precedence = match self.eat_any(&["error", "use_variable", "use_column"]) {
+        let chosen = match self.eat_any(&["error", "use_variable", "use_column"]) {
             Some("error") => Precedence::Neither,
             Some("use_variable") => Precedence::Variable,
             Some(_) => Precedence::Column,
             None => return Err(self.unexpected()),
         };
+        self.out.code.precedence = Some(chosen);
         Ok(())
     }
 }

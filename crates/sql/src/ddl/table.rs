@@ -76,7 +76,7 @@ impl Executor<'_> {
         let program = Program::new(query, &catalog, &unreadable)?.feeding(insert, &catalog)?;
         let arguments = Arguments::new(Vec::new(), self.session.context());
         self.attempt.meanings.clone_from(&meanings);
-        let output = self.run(&program, &arguments).await;
+        let output = self.run_for_caller(&program, &catalog, &arguments).await;
         self.attempt.meanings = None;
         let count = output?.count;
         if program.bodies().any(|body| body.source().lock().is_some()) {

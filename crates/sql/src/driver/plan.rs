@@ -63,7 +63,9 @@ impl Executor<'_> {
                 watch.over(Box::pin(self.explain(&planning.program, how, arguments))).await?
             }
             _ if self.session.transaction.nesting.depth > 0 => {
-                watch.over(Box::pin(self.run_for_caller(planning, arguments))).await?
+                watch
+                    .over(Box::pin(self.run_for_caller(&planning.program, &planning.catalog, arguments)))
+                    .await?
             }
             _ if self.may_run_at_owner(planning, arguments)? => {
                 self.run_at_owner(&planning.program, arguments, watch.tripped()).await?

@@ -382,6 +382,10 @@ impl Machine for Runner<'_> {
         self.frame.session.present_context()
     }
 
+    fn setting(&self, name: &str) -> Option<&str> {
+        self.frame.session.settings.get(name)
+    }
+
     fn tell(&mut self, level: Level, message: Error) -> BoxFuture<'_, Result<()>> {
         Box::pin(async move {
             let session = &mut *self.frame.session;

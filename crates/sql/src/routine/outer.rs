@@ -44,7 +44,7 @@ impl Executor<'_> {
             _ => {
                 self.attempt.lets_routines_write = planning.program.bodies().any(Body::is_interrupted)
                     && self.session.transaction.nesting.only_reads.is_none();
-                self.run_for_caller(planning, arguments).await?
+                self.run_for_caller(&planning.program, &planning.catalog, arguments).await?
             }
         };
         self.note_outcome(Some(planning));

@@ -3,14 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lg_catalog::Oid;
+use lg_catalog::{Catalog, Oid};
 use lg_types::{Result, TableId, Timestamp, error};
 use parking_lot::Mutex;
 
 use crate::driver::Executor;
 use crate::program::{Body, Program, Source};
 use crate::run::{Arguments, Output};
-use crate::statement::Planning;
 
 /// By storage. All statements inside a client's share it.
 #[derive(Clone, Default)]
@@ -32,12 +31,17 @@ impl Reads {
 
 impl Executor<'_> {
     /// As [`Executor::run`], for a statement that may be inside another.
-    pub async fn run_for_caller(&mut self, planning: &Planning, arguments: &Arguments) -> Result<Output> {
-        self.await_sources_for_caller(&planning.program).await?;
+    pub async fn run_for_caller(
+        &mut self,
+        program: &Program,
+        catalog: &Catalog,
+        arguments: &Arguments,
+    ) -> Result<Output> {
+        self.await_sources_for_caller(program).await?;
         let began = self.session.node.host.clock.now();
-        let output = self.run(&planning.program, arguments).await;
+        let output = self.run(program, arguments).await;
         // A handler can learn from its error too.
-        self.note_reads_for_caller(planning, began);
+        self.note_reads_for_caller(program, catalog, began);
         output
     }
 
@@ -55,7 +59,7 @@ impl Executor<'_> {
     }
 
     /// It has read nothing before `began`.
-    fn note_reads_for_caller(&mut self, Planning { program, catalog, .. }: &Planning, began: Timestamp) {
+    fn note_reads_for_caller(&mut self, program: &Program, catalog: &Catalog, began: Timestamp) {
         let Some(Reads(reads)) = &self.session.transaction.nesting.reads else { return };
         let until = self.session.txn.date_of_read(self.date_of_reads(began));
         // No lease keeps the rows that a write did not find.

@@ -60,7 +60,7 @@ impl Executor<'_> {
             // A statement on one key keeps no count.
             self.attempt.rows_read =
                 matches!(program.point, Some(Point::Read { .. } | Point::Change { .. })).into();
-            let mut output = self.run(program, arguments).await?;
+            let mut output = self.run_for_caller(program, &self.session.catalog(), arguments).await?;
             self.drain(&mut output).await?;
             let rows = if let Count::Affected(rows) = output.count { rows } else { output.rows.len() as u64 };
             lines.extend(self.costs(started, rows));

@@ -15,6 +15,7 @@ pub struct Match<'a> {
     pub given: Vec<Given>,
     /// What each argument is taken as, unless that is any row or any type.
     takes: Vec<Option<Type>>,
+    /// As [`Domain`].
     domains: Vec<Option<Oid>>,
     /// What `anyelement` stands for.
     element: Option<Type>,
@@ -28,7 +29,7 @@ pub enum Given {
     Default,
 }
 
-/// An argument's domain. `None` if there is no telling whether it has one.
+/// An argument's domain, or the table or type whose row it is. `None` if there is no telling whether it has one.
 type Domain = Option<Option<Oid>>;
 
 impl<'a> Binder<'a> {
@@ -50,6 +51,15 @@ impl<'a> Binder<'a> {
 
     fn domain_of(&self, written: &ast::Expr, value: &Expr) -> Domain {
         match (written, &value.kind) {
+            (ast::Expr::Cast(_, to), _) if is_row(&value.ty) => {
+                super::declared_type(to, self.catalog).ok().map(|own| own.named())
+            }
+            (ast::Expr::Column(name), _)
+                if is_row(&value.ty)
+                    && let Ok(fields) = self.table_fields(&name.name) =>
+            {
+                fields.iter().find_map(|own| own.stored).map(|(table, _)| Some(table))
+            }
             (ast::Expr::Cast(_, to), _) => {
                 Some(to.name.user_type(self.catalog).filter(|own| own.domain().is_some()).map(|own| own.oid))
             }
@@ -128,6 +138,10 @@ fn choose<'a>(
     }
 }
 
+fn is_row(ty: &Type) -> bool {
+    matches!(ty, Type::Record(_))
+}
+
 fn keep_best<R: Ord>(found: &mut Vec<Match>, rank: impl Fn(&Match) -> R) {
     let best = found.iter().map(&rank).max();
     found.retain(|own| Some(rank(own)) == best);
@@ -200,8 +214,10 @@ impl<'a> Match<'a> {
                 *self.element.get_or_insert_with(|| element.clone()) == element
             }
         };
+        let is_own =
+            |&oid: &Oid| ty.as_ref().is_some_and(is_row) || catalog.domains(Some(oid)).next().is_some();
+        self.domains.push(declared.named().filter(is_own));
         self.takes.push(ty);
-        self.domains.push(declared.named().filter(|&oid| catalog.domains(Some(oid)).next().is_some()));
         fits.then_some(())
     }
 
