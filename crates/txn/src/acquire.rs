@@ -343,7 +343,7 @@ impl<'a> Acquiring<'a> {
                 holder.line_up(leg, spans, mode, wait, queued_since.unwrap_or(holder.id.0)).or(queued_since);
             Lock {
                 began,
-                passes_table_locks: self.passes_table_locks(),
+                passes_table_locks: self.passes_table_locks() || holder.was_awaited_in(self.table.id),
                 ..holder.lock(leg.spans(), mode, wait)
             }
         };

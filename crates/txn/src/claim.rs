@@ -256,7 +256,11 @@ impl Session {
         let asks = round.iter().zip(wanted).map(|(claims, Wanted { table, spans, window })| async move {
             let lock = |leg: &Leg<Span>| {
                 holder.visit(&leg.tablet);
-                Lock { window: *window, ..holder.lock(leg.spans(), Mode::Exclusive, deadline.left()) }
+                Lock {
+                    window: *window,
+                    passes_table_locks: holder.was_awaited_in(table.id),
+                    ..holder.lock(leg.spans(), Mode::Exclusive, deadline.left())
+                }
             };
             let route = Route::reading(*table);
             match claims.rivals {

@@ -37,6 +37,9 @@ impl Gateway {
     pub(crate) fn note_held_up(self: &Arc<Self>, txn: TxnId, table: TableId) {
         let unwarned = |holding: &mut Holding| {
             holding.was_awaited = true;
+            if !holding.awaited_in.contains(&table) {
+                holding.awaited_in.push(table);
+            }
             holding.gives_way.clone().filter(|_| !holding.is_in_the_way)
         };
         if !self.holders.find(txn, unwarned).flatten().is_some_and(|gives_way| gives_way(table)) {

@@ -12,7 +12,7 @@ use lg_mux::Lane;
 use lg_tablet::IsDecided;
 use lg_tablet::protocol::{KeepAlive, Lock, Obstacle, Reserve, TRANSACTION_TERM, Unlock, Wait};
 use lg_types::cluster::TabletInfo;
-use lg_types::{Error, HashMap, HashSet, KeyRange, Mode, Result, Span, TabletId, Timestamp, TxnId};
+use lg_types::{Error, HashMap, HashSet, KeyRange, Mode, Result, Span, TableId, TabletId, Timestamp, TxnId};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 
@@ -67,6 +67,8 @@ pub(crate) struct Holding {
     pub has_given_way: bool,
     /// Someone has waited for it since [`crate::Session::take_was_awaited`].
     pub was_awaited: bool,
+    /// The tables in which someone has ever waited for it.
+    pub awaited_in: Vec<TableId>,
     pub entries: Option<Box<Entries>>,
 }
 
@@ -137,6 +139,7 @@ impl Holder {
             is_in_the_way: false,
             has_given_way: false,
             was_awaited: false,
+            awaited_in: Vec::new(),
             entries: None,
         };
         let thread = Thread::current();
@@ -305,6 +308,12 @@ impl Holder {
         let unlocks = tablets.map(|tablet| (tablet, Unlock { txn: self.id, keep_leases: true }));
         // On the lane of the requests that it undoes, so that it cannot overtake them.
         self.gateway.tell_each(unlocks, Telling::Notice(Lane::Commit));
+    }
+
+    /// Whether someone has waited for it in `table`. It then passes those who wait for a whole tablet there, since a
+    /// search for deadlocks would otherwise have to let it pass in each tablet anew.
+    pub fn was_awaited_in(&self, table: TableId) -> bool {
+        self.with(|holding| holding.awaited_in.contains(&table))
     }
 
     /// A request for all of `spans`, and none of their rows.

@@ -316,7 +316,7 @@ impl Session {
                 max_spans,
                 window,
                 began,
-                passes_table_locks,
+                passes_table_locks: passes_table_locks || holder.was_awaited_in(table.id),
                 ..holder.lock(leg.spans(), locking.mode, deadline.left())
             }
         };

@@ -62,7 +62,7 @@ impl Acquiring<'_> {
                     began: holder.line_up(leg, spans, self.terms.mode, wait, began),
                     seen: earlier.0.iter().map(|(token, _)| *token).max(),
                     found: Vec::new(),
-                    passes_table_locks: self.passes_table_locks(),
+                    passes_table_locks: self.passes_table_locks() || holder.was_awaited_in(self.table.id),
                 }
             };
             let torn = Torn::among(&parts(self.lock_in_order(&holder, spans, lock).await?));

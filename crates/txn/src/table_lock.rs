@@ -84,9 +84,10 @@ impl Session {
     }
 
     /// Whether a request must pass the locks that wait for all of `table`, since they may wait for this transaction.
-    /// One that queues is left to the search for deadlocks, which can tell.
+    /// One that queues keeps its turn until someone does wait.
     pub(crate) fn passes_table_locks(&self, table: TableId, wait: Wait) -> bool {
-        !wait.queues() && self.may_be_awaited_in(table)
+        self.may_be_awaited_in(table)
+            && (!wait.queues() || self.txn.holder.as_ref().is_some_and(|own| own.was_awaited_in(table)))
     }
 
     /// Whether a lock or a change of all of `table` would wait for the transaction.
