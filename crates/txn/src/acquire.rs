@@ -358,6 +358,11 @@ impl<'a> Acquiring<'a> {
         spans: &'s [Span],
         lock: impl Fn(&Leg<Span>) -> O,
     ) -> Result<Vec<(Leg<'s, Span>, O::Output)>> {
+        let lock = |leg: &Leg<Span>| {
+            // It waits in no earlier tablet, so searches for deadlocks need not ask them all.
+            holder.with(|holding| holding.asked = Default::default());
+            lock(leg)
+        };
         let locks =
             self.session.gateway.in_order(Route::reading(self.table), spans, KeyRange::default(), &lock);
         // The caller keeps the time, with an allowance for the size of the batch.
