@@ -3,6 +3,9 @@
 //! One live node keeps each role's count, which is of the streams that are open to it. So a place is free again however
 //! its holder ends. When the keeper changes, each holder tells the next, which takes it in whatever the limit.
 
+mod line;
+mod turns;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +21,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use self::turns::{Lines, TakeTurn};
 use crate::site::{decode, encode};
 
 const ASK_AGAIN: Duration = Duration::from_millis(100);
@@ -36,7 +40,7 @@ pub enum Counted {
     Connections(Oid),
     /// One past the limit waits.
     Queries(Oid),
-    /// The same, but a place lapses. Short ones wait only for each other.
+    /// The same, but a place lapses. Only version 6 has these, in place of [`Places::take_turn`].
     Shuffles { role: Oid, are_short: bool },
 }
 
@@ -66,6 +70,7 @@ pub struct Places {
     /// The transport's, so that only its thread takes the lock.
     runtime: tokio::runtime::Handle,
     counts: Mutex<(HashMap<Counted, Count>, u64)>,
+    lines: Mutex<Lines>,
     /// The live nodes, and since when this one has known them so.
     live: Mutex<(Vec<NodeId>, Instant)>,
 }
@@ -83,6 +88,10 @@ fn live_nodes(map: &ClusterMap) -> impl Iterator<Item = NodeId> {
 
 fn keeper(map: &ClusterMap, counted: Counted) -> Option<NodeId> {
     let (Counted::Connections(role) | Counted::Queries(role) | Counted::Shuffles { role, .. }) = counted;
+    keeper_of(map, role)
+}
+
+fn keeper_of(map: &ClusterMap, role: Oid) -> Option<NodeId> {
     // Rendezvous hashing, by a rule that every release can repeat.
     live_nodes(map)
         .max_by_key(|node| (u64::from(role) << 16 | u64::from(node.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15))
@@ -92,7 +101,8 @@ impl Places {
     pub(crate) fn start(net: Net, control: Arc<dyn Control>) -> Arc<Places> {
         let runtime = tokio::runtime::Handle::current();
         let (mut maps, live) = (control.watch(), Mutex::new((Vec::new(), Instant::now())));
-        let places = Arc::new(Places { net, control, runtime, counts: Mutex::default(), live });
+        let (counts, lines) = Default::default();
+        let places = Arc::new(Places { net, control, runtime, counts, lines, live });
         let weak = Arc::downgrade(&places);
         tokio::spawn(async move {
             while weak.upgrade().map(|own| own.settled_at()).is_some() && maps.changed().await.is_ok() {}
@@ -101,23 +111,31 @@ impl Places {
         places.net.accept(move |from, take: Take, answer, stream| {
             own.runtime.spawn(own.clone().keep(from, take, answer, stream));
         });
+        let own = places.clone();
+        places.net.accept(move |from, take: TakeTurn, answer, stream| {
+            own.runtime.spawn(own.clone().keep_turn(from, take, answer, stream));
+        });
         places
     }
 
     /// `None` if `limit` connections have one already, or a shuffle is to do without. Dropping the future leaves the line.
     pub async fn take(self: &Arc<Self>, counted: Counted, limit: u32) -> Option<Place> {
-        let (place, given) = self.spawn(Take { counted, limit });
+        let (place, given) = self.spawn(|tell| self.clone().hold(Take { counted, limit }, tell));
         given.await.ok().map(|()| place)
     }
 
     /// For what was there before its limit.
     pub fn take_anyway(self: &Arc<Self>, counted: Counted) -> Place {
-        self.spawn(Take { counted, limit: u32::MAX }).0
+        self.spawn(|tell| self.clone().hold(Take { counted, limit: u32::MAX }, tell)).0
     }
 
-    fn spawn(self: &Arc<Self>, take: Take) -> (Place, oneshot::Receiver<()>) {
+    /// Runs `hold` until the place is dropped. It tells when the place is given.
+    fn spawn<F>(&self, hold: impl FnOnce(oneshot::Sender<()>) -> F) -> (Place, oneshot::Receiver<()>)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
         let ((tell, given), left) = (oneshot::channel(), CancellationToken::new());
-        self.runtime.spawn(left.clone().run_until_cancelled_owned(self.clone().hold(take, tell)));
+        self.runtime.spawn(left.clone().run_until_cancelled_owned(hold(tell)));
         (Place { _leave: left.drop_guard() }, given)
     }
 

@@ -1,4 +1,4 @@
-//! Lets a role's large shuffles run two at a time (journal/queued-shuffles.md).
+//! Lets large shuffles run a few at a time (journal/queued-shuffles.md).
 //!
 //! Memory alone would admit dozens. They would all end late, and owners would keep each one's snapshot until then.
 
@@ -6,19 +6,19 @@ use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::FutureExt;
 use lg_types::{Result, error};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Statement;
 use crate::places::Counted;
 use crate::run::Staged;
 
-/// One shuffle leaves links idle while it starts and ends, and a second fills those gaps.
-const AT_ONCE: u32 = 2;
 /// On all nodes together, as estimated.
 const LARGE_BYTES: f64 = 256e6;
 /// Owners begin to log and freeze a snapshot a second after this.
 const BRIEF_WAIT: Duration = Duration::from_secs(2);
+const KEPT_FOR_NEXT_ATTEMPT: Duration = Duration::from_secs(30);
 
 impl Statement {
     /// Returns whether `staged` is still fresh. It names memtables and stores, which a long wait may outlast.
@@ -27,14 +27,17 @@ impl Statement {
         if !self.needs_turn(staged) || self.turn.lock().is_some() {
             return Ok(true);
         }
-        let line = Counted::Shuffles { role: quota.role, are_short: staged.memory.is_short };
-        let mut taking = pin!(self.engine.places.take(line, AT_ONCE));
+        let active = self.engine.host.active_version();
+        let mut taking = pin!(self.engine.places.take_turn(quota.role, staged.memory.is_short, active));
         self.progress.queued.store(true, Relaxed);
         let (turn, is_fresh) = match timeout(BRIEF_WAIT, &mut taking).await {
             Ok(turn) => (turn, true),
             Err(_) if self.may_start_again.load(Relaxed) => {
                 self.snapshot.give_up();
                 *quota.place.turn.lock() = taking.await;
+                // The statement may fail or be cancelled first, and its session then be idle.
+                let session = quota.place.clone();
+                tokio::spawn(sleep(KEPT_FOR_NEXT_ATTEMPT).map(move |()| drop(session.turn.lock().take())));
                 return Err(error!(SNAPSHOT_TOO_OLD, "the query gave up its snapshot while it was queued"));
             }
             Err(_) => (taking.await, false),
