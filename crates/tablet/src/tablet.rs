@@ -84,6 +84,8 @@ pub struct Tablet {
     /// During the flush before a move or split: the [`Saving::appended`] from which writers wait.
     pub write_limit: Option<u64>,
     pub node_is_busy: bool,
+    /// Its turn to reopen in a fresh group has come.
+    pub should_regroup: bool,
     /// The last owner has yet to say which leases it renewed after its handover. Until then no term runs.
     pub awaits_renewals: bool,
     /// Someone waits for a chore that would otherwise keep until a later tick.
@@ -200,6 +202,7 @@ impl Tablet {
             cannot_flush: false,
             write_limit: None,
             node_is_busy: false,
+            should_regroup: false,
             awaits_renewals: false,
             urgent: false,
             budget: SLICE,

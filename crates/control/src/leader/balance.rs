@@ -43,6 +43,8 @@ const SETTLE: Duration = Duration::from_secs(2);
 /// They wait longer for a member that is down. It may be back, and until then its clients' leases are running
 /// out, which is no time to pause every tablet that it served.
 const AWAIT_RETURN: Duration = Duration::from_secs(10);
+/// Clients wait for takeovers, so groups and balance wait too. But only this long, since some may never end.
+const TAKEOVERS_FIRST: Duration = Duration::from_secs(3);
 const EVICT_AFTER: Duration = Duration::from_secs(1);
 /// Longer than a slow write takes to reach the next owner and stall it too.
 const FORGET_EVICTIONS_AFTER: Duration = Duration::from_secs(30);
@@ -54,6 +56,7 @@ const EVICT_AMONG_STALLED_AFTER: Duration = Duration::from_secs(15);
 /// The second is for a node with more than twice its due. Its busy tablets wait longer by staying, and beside
 /// loads it splits more than it could otherwise shed.
 const MOVES_AT_ONCE: [usize; 2] = [4, 32];
+/// The owner paces these further.
 const REGROUPS_AT_ONCE: usize = 16;
 
 /// Each owner's latest report.
@@ -133,6 +136,8 @@ impl Balancer {
         let has_stalled = |tablet: &&Arc<TabletInfo>| self.memory[&tablet.id].stalled_since.is_some();
         let stalled: BTreeSet<_> =
             map.tablets().filter(has_stalled).map(|tablet| tablet.owner.node).collect();
+        let yields =
+            unchanged < TAKEOVERS_FIRST && map.tablets().any(|tablet| is_being_taken_over(map, tablet));
 
         for tablet in map.tablets() {
             let (owner, memory) =
@@ -179,7 +184,7 @@ impl Balancer {
 
         for tablet in regroups {
             let share = shares.get_mut(&tablet.owner.node).expect("its owner is up");
-            if share.moving < REGROUPS_AT_ONCE {
+            if live_stores(map, tablet) < MIN_NODES || !yields && share.moving < REGROUPS_AT_ONCE {
                 share.moving += 1;
                 moves.push(hand_over(tablet, tablet.owner.node, "its group is out of date"));
             }
@@ -199,8 +204,10 @@ impl Balancer {
         let placed_each = placed_load / shares.len() as u64;
         shares.values_mut().for_each(|share| share.add([placed_each, 0]));
         self.note_busy_nodes(&mut shares, now);
-        level(&mut shares, LOAD, &mut moves);
-        level(&mut shares, SIZE, &mut moves);
+        if !yields {
+            level(&mut shares, LOAD, &mut moves);
+            level(&mut shares, SIZE, &mut moves);
+        }
         for step in &moves[balancing_from..] {
             self.memory.entry(step.tablet).and_modify(|memory| memory.moved = Some(now));
         }
@@ -297,10 +304,19 @@ fn is_full(report: &TabletReport) -> bool {
     report.service == Service::Full
 }
 
+fn is_being_taken_over(map: &ClusterMap, tablet: &TabletInfo) -> bool {
+    let writer = tablet.log.as_ref().and_then(|log| log.writer());
+    !tablet.is_open() && map.is_live(tablet.owner) && writer.is_some_and(|writer| !map.is_live(writer))
+}
+
+fn live_stores(map: &ClusterMap, tablet: &TabletInfo) -> usize {
+    tablet.log.iter().flat_map(|log| &log.members).filter(|member| map.is_live(**member)).count()
+}
+
 /// `unchanged` is how long the nodes have been as they are.
 fn needs_regroup(map: &ClusterMap, tablet: &TabletInfo, fresh: &[NodeId], unchanged: Duration) -> bool {
     let members = || tablet.log.iter().flat_map(|log| &log.members);
-    let usable = members().filter(|member| map.is_live(**member)).count();
+    let usable = live_stores(map, tablet);
     let available = fresh.iter().filter(|node| map.nodes[*node].state.is_live()).count();
     let restarted = members().any(|member| !map.is_live(*member) && map.nodes[&member.node].state.is_live());
     let urgent = restarted || (usable < available && usable < GROUP_SIZE - 1);

@@ -20,8 +20,18 @@ pub fn key(id: i64) -> Key {
 }
 
 pub async fn start(network: &MemoryNetwork, id: u16, disk: Arc<MemoryDisk>, split_rate: f32) -> Arc<Node> {
+    start_in(None, network, id, disk, split_rate).await
+}
+
+pub async fn start_in(
+    zone: Option<String>,
+    network: &MemoryNetwork,
+    id: u16,
+    disk: Arc<MemoryDisk>,
+    split_rate: f32,
+) -> Arc<Node> {
     let control = lg_control::Config {
-        zone: None,
+        zone,
         machine: format!("machine-{id}"),
         peer_addr: format!("node-{id}"),
         sql_addr: String::new(),
@@ -39,13 +49,17 @@ pub async fn start(network: &MemoryNetwork, id: u16, disk: Arc<MemoryDisk>, spli
 }
 
 pub async fn create_table(node: &Node) {
-    node.plane.propose(Command::CreateTable { table: TABLE, seen: u64::MAX }).await.unwrap();
+    create(node, TABLE, ROWS).await;
+}
+
+pub async fn create(node: &Node, table: TableId, rows: i64) {
+    node.plane.propose(Command::CreateTable { table, seen: u64::MAX }).await.unwrap();
     let (mut session, whole) = (node.gateway.session("test"), || vec![Span::Range(KeyRange::default())]);
     let columns = vec![Column { ty: Type::Int8, missing: Value::Null }; 2];
-    session.lock(Table::system(TABLE), whole(), Locking::without_rows(Mode::Exclusive)).await.unwrap();
-    session.set_layout(TABLE, Layout { version: 1, columns, key: vec![0], require_lease: false });
-    (0..ROWS).for_each(|id| {
-        session.write(TABLE, key(id), Some(Row::encode(&[Value::Int(id), Value::Int(0)]))).unwrap()
+    session.lock(Table::system(table), whole(), Locking::without_rows(Mode::Exclusive)).await.unwrap();
+    session.set_layout(table, Layout { version: 1, columns, key: vec![0], require_lease: false });
+    (0..rows).for_each(|id| {
+        session.write(table, key(id), Some(Row::encode(&[Value::Int(id), Value::Int(0)]))).unwrap()
     });
     session.commit().await.unwrap();
 }

@@ -6,3 +6,4 @@ mod ranges;
 mod slow_parts;
 mod snapshots;
 mod sudden_load;
+mod zones;

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::recut::recut;
 use super::slot::Slot;
 use super::upkeep::{self, Change};
-use super::{Node, forfeit, gateways, parting, readers, resolve};
+use super::{Node, forfeit, gateways, parting, readers, regroup, resolve};
 use crate::inheritance::Inheritance;
 use crate::record::{Replayed, replay};
 use crate::snapshots::Snapshots;
@@ -45,6 +45,7 @@ pub async fn serve(node: Arc<Node>, slot: Arc<Slot>) -> Vec<Arc<Slot>> {
             biased;
             never = readers::follow(&node, &slot) => match never {},
             change = upkeep => change,
+            never = regroup::take_turn(&node, &slot) => match never {},
             never = upkeep::compact(&node, &slot) => match never {},
             never = resolve::resolve_prepares(&node, &slot) => match never {},
             never = resolve::forget_outcomes(&node, &slot) => match never {},

@@ -6,6 +6,7 @@ mod lifecycle;
 mod parting;
 mod readers;
 mod recut;
+mod regroup;
 mod resolve;
 mod rolled_back;
 mod room;
@@ -66,6 +67,7 @@ struct Node {
     readers: readers::Register,
     /// How long paused tablets wait for their successors' first records before they give up.
     recuts: Patience<2000>,
+    regroups: regroup::Turns,
 }
 
 impl Tablets {
@@ -91,6 +93,7 @@ impl Tablets {
             last_snapshot,
             recuts,
             readers: Default::default(),
+            regroups: Default::default(),
         });
         node.serve_all();
         Tablets { follower: tokio::spawn(node.clone().follow()), node }

@@ -58,9 +58,6 @@ const SWAMPING: f32 = 4.0;
 const LULL_POLL: Duration = Duration::from_millis(2);
 const LULL_POLLS: usize = 100;
 
-/// A log that is worn from its start is not reopened more often than this.
-const WORN_GRACE: Duration = Duration::from_secs(2);
-
 pub enum Change {
     Move(NodeId),
     Split(Vec<Key>),
@@ -342,7 +339,7 @@ fn stores_for(map: &ClusterMap, slot: &Slot) -> Vec<NodeId> {
 fn wanted_change(node: &Node, slot: &Slot, tablet: &Tablet, wish: Option<&Wish>) -> Option<Change> {
     let (map, info) = (node.control.map(), node.current(&slot.info)?);
     if let Some(to) = info.move_to {
-        return Some(Change::Move(to));
+        return (to != node.host.node || tablet.should_regroup).then_some(Change::Move(to));
     }
     if let Some(Wish::Forfeit(mark @ Loss { kind: LossKind::Forfeited, .. }, _)) = wish {
         return (tablet.may_forfeit() && !tablet.is_forfeited()).then(|| Change::Forfeit(mark.clone()));
@@ -352,8 +349,7 @@ fn wanted_change(node: &Node, slot: &Slot, tablet: &Tablet, wish: Option<&Wish>)
     }
     match tablet.saving.health() {
         Health::Sound | Health::Crowded(_) => {}
-        // Control asks for a fresh group when it can offer a better one. This covers what it cannot see.
-        Health::Worn(_) if tablet.uptime.now() > WORN_GRACE => return Some(Change::Move(node.host.node)),
+        Health::Worn(_) if tablet.should_regroup => return Some(Change::Move(node.host.node)),
         _ => return None,
     }
     if tablet.locks.claim_count() > tablet.ledger.leases.len() + recut::MAX_LEASES || tablet.ledger.retired {
