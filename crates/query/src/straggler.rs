@@ -37,7 +37,7 @@ const LEAST_SITES: usize = 4;
 pub struct ReadSteps(pub SiteId);
 
 impl ReadSteps {
-    const SINCE: Version = 6;
+    pub const SINCE: Version = 6;
 }
 
 impl Call for ReadSteps {
@@ -70,6 +70,7 @@ pub async fn watch(site: Arc<Site>, avoided: usize, wasted: Duration) -> Vec<Nod
     let has_join = site.plan.nodes().iter().any(|node| matches!(node.op, Op::Join(_)));
     // When none of its nodes was last seen to be ill.
     let mut sound_for = Duration::ZERO;
+    let (mut last, mut lagging) = (Look::default(), Vec::new());
     loop {
         let pause = ASK_EVERY.max(started.elapsed() / ASK_AFTER_PART);
         sleep(pause).await;
@@ -80,16 +81,23 @@ pub async fn watch(site: Arc<Site>, avoided: usize, wasted: Duration) -> Vec<Nod
         }
         note_latecomers(&site, &answers, pause).await;
         let is_overloaded = of_most(&answers, |own| own.steps.stretch()) >= OVERLOADED;
+        let look = Look { answers, elapsed };
+        let lagged = std::mem::replace(&mut lagging, look.lagging_since(&last));
+        last = look;
         if is_overloaded && elapsed < EVENED_OUT || avoided > 0 && elapsed < 2 * wasted {
             continue;
         }
-        let starved = far_behind(&answers, elapsed);
+        let mut starved = far_behind(&last.answers, elapsed);
+        if starved.is_empty() {
+            // One look may have met a passing stall.
+            starved.extend(lagging.iter().filter(|node| lagged.contains(node)));
+        }
         if !starved.is_empty() {
             return starved;
         }
         // Nothing says how much these hold it up, so it waits for them as long as it had run before.
         let map = engine.control.map();
-        let do_others_wait = of_most(&answers, |own| own.steps.lasted) < elapsed / 2;
+        let do_others_wait = of_most(&last.answers, |own| own.steps.lasted) < elapsed / 2;
         let may_leave = has_join && do_others_wait;
         let late = if may_leave { engine.late_nodes() } else { Vec::new() };
         let nodes = site.roster.nodes[sites.clone()].iter().copied();
@@ -102,11 +110,48 @@ pub async fn watch(site: Arc<Site>, avoided: usize, wasted: Duration) -> Vec<Nod
     }
 }
 
+#[derive(Clone, Copy)]
 struct Answer {
     site: usize,
     node: NodeId,
     steps: Steps,
     took: Duration,
+}
+
+/// All sites' answers, once the query had run for so long.
+#[derive(Default)]
+struct Look {
+    answers: Vec<Answer>,
+    elapsed: Duration,
+}
+
+impl Look {
+    /// The nodes that have turned slow, which their totals show only much later. At their present pace, each would
+    /// need longer to catch up with the others than a new start needs to get as far.
+    fn lagging_since(&self, earlier: &Look) -> Vec<NodeId> {
+        let since = |own: &Answer| {
+            let before = earlier.answers.iter().find(|other| other.site == own.site)?.steps;
+            let (lasted, ran) = (own.steps.lasted - before.lasted, own.steps.ran - before.ran);
+            Some((Answer { steps: Steps { lasted, ran }, ..*own }, own.steps))
+        };
+        let (recent, totals): (Vec<_>, Vec<_>) = self.answers.iter().filter_map(since).unzip();
+        if recent.len() < LEAST_SITES {
+            return Vec::new();
+        }
+        // Nodes that have finished tell nothing of the hosts' load, so their totals count too.
+        let usual = [&recent, &self.answers].map(|all| of_most(all, |own| own.steps.stretch()));
+        let (most_stretch, span) =
+            (STRETCH * usual[0].max(usual[1]).max(1.0), self.elapsed - earlier.elapsed);
+        let mut done = Vec::from_iter(totals.iter().map(|own| own.ran));
+        let typical = *done.select_nth_unstable(totals.len() / 2).1;
+        let lags = |(own, total): &(&Answer, Steps)| {
+            let spans_behind = typical.saturating_sub(total.ran).div_duration_f64(own.steps.ran);
+            own.steps.stretch() > most_stretch
+                && own.steps.lasted > span / 2
+                && spans_behind > self.elapsed.div_duration_f64(span)
+        };
+        recent.iter().zip(totals).filter(lags).map(|(own, _)| own.node).collect()
+    }
 }
 
 async fn ask(gateway: &Site, index: usize, patience: Duration) -> Option<Answer> {
@@ -150,8 +195,8 @@ fn far_behind(all: &[Answer], elapsed: Duration) -> Vec<NodeId> {
 mod tests {
     use super::*;
 
-    /// Node 1's steps, and those of seven others, in milliseconds of a query's first second.
-    fn is_named(own: [u64; 2], others: [u64; 2]) -> bool {
+    /// Node 1's steps, and those of seven others, in milliseconds.
+    fn look(elapsed: u64, own: [u64; 2], others: [u64; 2]) -> Look {
         let steps = |node: u16| {
             let [lasted, ran] = if node == 1 { own } else { others }.map(Duration::from_millis);
             Answer {
@@ -161,7 +206,25 @@ mod tests {
                 took: Duration::ZERO,
             }
         };
-        far_behind(&Vec::from_iter((1..=8).map(steps)), Duration::from_secs(1)) == [NodeId(1)]
+        Look { answers: (1..=8).map(steps).collect(), elapsed: Duration::from_millis(elapsed) }
+    }
+
+    /// After a query's first second.
+    fn is_named(own: [u64; 2], others: [u64; 2]) -> bool {
+        let Look { answers, elapsed } = look(1000, own, others);
+        far_behind(&answers, elapsed) == [NodeId(1)]
+    }
+
+    #[test]
+    fn a_node_that_turns_slow_is_named_once_a_new_start_is_quicker() {
+        let lags = |own, others| {
+            look(12_000, own, others).lagging_since(&look(10_000, [10_000; 2], [10_000; 2])) == [NodeId(1)]
+        };
+        assert!(lags([12_000, 10_200], [12_000; 2]));
+        assert!(!lags([12_000, 10_600], [12_000; 2]), "it will catch up sooner");
+        assert!(!lags([12_000, 10_200], [10_500; 2]), "it has little left");
+        assert!(!lags([12_000, 10_200], [12_000, 10_200]), "all have turned slow");
+        assert!(!lags([10_100, 10_010], [12_000; 2]), "it has finished");
     }
 
     #[test]
