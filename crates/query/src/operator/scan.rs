@@ -34,7 +34,7 @@ const AHEAD_PARTS: u64 = 8;
 #[derive(Serialize, Deserialize)]
 pub struct ScanWork {
     pub options: Arc<ScanOptions>,
-    #[serde(with = "lg_rows::packed_parts")]
+    #[serde(with = "lg_rows::packed_parts::to_run")]
     pub parts: Vec<ScanPart>,
     #[serde(skip)]
     taken: AtomicUsize,

@@ -18,6 +18,30 @@ struct Packed {
 }
 
 pub fn serialize<S: Serializer>(parts: &[ScanPart], serializer: S) -> Result<S::Ok, S::Error> {
+    pack(parts).serialize(serializer)
+}
+
+/// For a receiver that only runs them. It needs no summaries, nor a segment's files after the last that a part names.
+pub mod to_run {
+    pub use super::deserialize;
+    use super::*;
+
+    pub fn serialize<S: Serializer>(parts: &[ScanPart], serializer: S) -> Result<S::Ok, S::Error> {
+        let mut packed = pack(parts);
+        let mut named = vec![0; packed.segments.len()];
+        for &(number, position) in packed.parts.iter().flat_map(|(_, sources)| sources) {
+            named[number] = named[number].max(position + 1);
+        }
+        for (segment, count) in packed.segments.iter_mut().zip(named) {
+            let mut files = segment.files[..count].to_vec();
+            files.iter_mut().for_each(|file| file.summary = Default::default());
+            Arc::make_mut(segment).files = files.into();
+        }
+        packed.serialize(serializer)
+    }
+}
+
+fn pack(parts: &[ScanPart]) -> Packed {
     let (mut packed, mut numbers) = (Packed::default(), HashMap::default());
     for mut part in parts.iter().cloned() {
         let number = |Source { segment, position }| {
@@ -31,7 +55,7 @@ pub fn serialize<S: Serializer>(parts: &[ScanPart], serializer: S) -> Result<S::
         let sources = part.sources.drain(..).map(number).collect();
         packed.parts.push((part, sources));
     }
-    packed.serialize(serializer)
+    packed
 }
 
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<ScanPart>, D::Error> {
