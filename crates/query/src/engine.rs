@@ -294,7 +294,7 @@ impl Engine {
 }
 
 /// Runs `work` among `tasks`. Dropping the result stops it.
-async fn outcome<T: Send + 'static>(
+pub(crate) async fn outcome<T: Send + 'static>(
     tasks: Arc<Tasks>,
     work: impl Future<Output = Result<T>> + Send + 'static,
 ) -> Result<T> {

@@ -184,3 +184,10 @@ pub fn share_in_turn(number: i64, count: usize) -> usize {
     let start = (mix((number >> 6) as u64) >> 33) as u32;
     ((start + (number as u32 & 63)) % count as u32) as usize
 }
+
+/// The same, but a turn has one number for each share. Turns of 64 are even only for the divisors of 64.
+pub fn share_in_whole_turns(number: i64, count: usize) -> usize {
+    let (turn, place) = (number as u64 / count as u64, (number as u64 % count as u64) as usize);
+    let own = share(turn, SHUFFLE_ROUND, count) + place;
+    if own < count { own } else { own - count }
+}

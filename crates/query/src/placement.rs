@@ -9,6 +9,7 @@ use lg_types::{HashMap, NodeId, shrunk};
 
 use crate::batch::Batch;
 use crate::deal::Dealer;
+use crate::exchange::room_for;
 use crate::exchange::split::MAX_BUFFERED;
 use crate::hash::Keys;
 use crate::operator::ScanWork;
@@ -193,7 +194,9 @@ pub fn memory(plan: &Plan, estimator: &Estimator, roster: &Roster) -> Memory {
             }
             // Rows wait in the splitter, in messages, and in their consumer's queue.
             Op::Exchange(_) => {
-                buffers += 2.0 * estimator.bytes(node).min((roster.workers * MAX_BUFFERED) as f64) / nodes
+                let most = (roster.workers * MAX_BUFFERED) as f64 / nodes;
+                buffers +=
+                    2.0 * (estimator.bytes(node) / nodes).min(most.max(room_for(nodes as usize) as f64))
             }
             _ => {}
         }

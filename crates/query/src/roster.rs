@@ -10,6 +10,8 @@ use crate::plan::{Op, Plan, Route};
 
 /// Each has buffers for every other.
 const MAX_WORKERS_AT_HOME: usize = 16;
+/// With so many workers on each node, one more makes little difference.
+const NEARLY_EVEN: usize = 16;
 
 /// Workers are numbered, and dealt to the nodes in turn. A node that is left over has a *scanner*: a worker that
 /// reads its node's files and sends their rows on, but gets no share of a shuffle.
@@ -24,6 +26,22 @@ pub struct Roster {
 impl Roster {
     /// Before this version there are no scanners.
     pub const SCANNERS_SINCE: lg_types::release::Version = 6;
+
+    /// Before this version each worker gets an equal share of a shuffle, wherever it is.
+    pub const EVEN_SINCE: lg_types::release::Version = 7;
+
+    /// The worker of each of a shuffle's equal slots. Every node has as many, since a shuffle lasts as long as its
+    /// busiest link. Neighbouring slots are on different nodes.
+    pub fn even_slots(&self) -> Vec<usize> {
+        let sites = self.sites_of(self.workers);
+        if self.workers.is_multiple_of(sites) || self.workers >= NEARLY_EVEN * sites {
+            return (0..self.workers).collect();
+        }
+        let turns = (self.workers / sites) * self.workers.div_ceil(sites);
+        let worker =
+            |turn: usize, first: usize| first + sites * (turn % (self.workers - first).div_ceil(sites));
+        (0..turns).flat_map(|turn| (0..sites).map(move |first| worker(turn, first))).collect()
+    }
 
     pub fn worker_sites(&self) -> Range<usize> {
         1..self.nodes.len()
@@ -104,6 +122,21 @@ impl Roster {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn every_node_has_as_many_slots_and_its_workers_share_them_evenly() {
+        for (nodes, workers) in [(50, 64), (8, 10), (8, 31), (3, 47), (8, 5), (8, 64)] {
+            let roster = Roster { nodes: (0..=nodes).map(NodeId).collect(), workers };
+            let (slots, sites) = (roster.even_slots(), roster.sites_of(workers));
+            for worker in 0..workers {
+                let neighbours = roster.workers_at(roster.place(worker).0).count();
+                assert_eq!(
+                    slots.iter().filter(|&&own| own == worker).count() * neighbours * sites,
+                    slots.len()
+                );
+            }
+        }
+    }
 
     #[test]
     fn each_worker_has_one_place_and_scanners_are_the_sites_left_over() {

@@ -12,6 +12,7 @@ use lg_types::{Error, NodeId, Result, error};
 use tokio::sync::{Mutex, Semaphore};
 
 use crate::batch::{Batch, Batches};
+use crate::deal::Dealer;
 use crate::operator::Worker;
 use crate::placement::{self, Memory};
 use crate::places::{Counted, Place};
@@ -31,6 +32,8 @@ pub struct Staged {
     pub roster: Roster,
     pub located: Vec<Located>,
     pub memory: Memory,
+    /// Their files are better rebuilt than fetched.
+    pub late: Vec<NodeId>,
 }
 
 /// The streams that keep the workers' sites open.
@@ -50,7 +53,7 @@ pub struct Run {
 
 impl Run {
     pub async fn launch(statement: &Arc<Statement>, staged: Staged, may_queue: bool) -> Result<Run> {
-        let Staged { root, names, roster, located, memory } = staged;
+        let Staged { root, names, roster, located, memory, mut late } = staged;
         let (engine, plan) = (&statement.engine, Arc::new(root.plan));
         let place = if roster.workers > 0 { take_place(statement).await? } else { None };
         let (run, context) = (engine.host.clock.now(), statement.request.context);
@@ -70,6 +73,7 @@ impl Run {
         let dealt = Vec::from_iter((0..site.scans.len()).filter(|&slot| site.scans[slot].dealer.is_some()));
 
         if roster.workers > 0 {
+            Dealer::plan_early(&site);
             site.spawn(watch_map(site.clone()));
             if place.is_some() {
                 let _ = statement.is_wanted.set(());
@@ -90,12 +94,16 @@ impl Run {
             let assigns = roster.nodes[1..].iter().copied().zip(assignments.map(assign)).collect();
             let admitted = unless_failed(&site, admit(statement, claim, assigns)).await;
             statement.progress.queued.store(false, Relaxed);
-            let mut late = engine.late_nodes();
             late.retain(|node| !roster.nodes[1..].contains(node));
+            let evens = engine.host.active_version() >= Roster::EVEN_SINCE;
+            site.shares_evenly.store(evens, Relaxed);
             for (node, mut sender, reports) in admitted? {
                 let pull = (!dealt.is_empty()).then(|| Order::Pull(dealt.clone()));
                 let shun = (!late.is_empty()).then(|| Order::Shun(late.clone()));
-                for order in pull.into_iter().chain(shun).chain([Order::Start]) {
+                for order in [pull, shun, evens.then_some(Order::ShareEvenly), Some(Order::Start)]
+                    .into_iter()
+                    .flatten()
+                {
                     sender.send(site::encode(&order)).await.map_err(|cause| lost(node, cause))?;
                 }
                 site.spawn(watch_site(site.clone(), node, reports, counted.clone()));

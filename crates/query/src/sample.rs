@@ -4,16 +4,17 @@
 //! be analysed or maintained, and a stale or missing sample can only cost speed.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::TryStreamExt;
-use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use futures::{TryFutureExt, TryStreamExt};
 use lg_mux::{Call, Lane};
 use lg_rows::{ScanOptions, ScanPart, Stretch};
 use lg_types::{KeyRange, Result, TableId};
 use lg_value::Type;
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::Engine;
 use crate::batch::{self, Batch};
@@ -36,8 +37,15 @@ type Scanned = (TableId, Vec<(usize, Type)>, Vec<KeyRange>);
 pub struct Samples(quick_cache::sync::Cache<Scanned, Kept>);
 
 #[derive(Clone)]
+pub struct Sample {
+    pub rows: Batch,
+    /// Of the rows of the few parts that it comes from, it has one in so many.
+    pub one_in: u64,
+}
+
+#[derive(Clone)]
 struct Kept {
-    sample: Batch,
+    sample: Sample,
     taken: Instant,
     of_rows: u64,
 }
@@ -64,7 +72,7 @@ impl Samples {
     }
 
     /// Of all rows in `ranges`, whatever the scan's filter, so that other filters can use it too.
-    pub async fn get(&self, statement: &Statement, ranges: &[KeyRange], located: &Located) -> Option<Batch> {
+    pub async fn get(&self, statement: &Statement, ranges: &[KeyRange], located: &Located) -> Option<Sample> {
         let (table, options) = (statement.part.common.tables[located.table].id, &located.options);
         let columns = options.columns.iter().map(|&at| (at, options.layout.columns[at].ty.clone())).collect();
         let (key, rows) =
@@ -82,7 +90,7 @@ impl Samples {
             ordered: false,
             ..options.clone()
         });
-        let chosen = tokio::time::timeout(PATIENCE, choose(statement, located)).await.ok()?.ok()?;
+        let chosen = timeout(PATIENCE, choose(statement, located)).await.ok()?.ok()?;
         let one_in = (chosen.iter().map(|part| part.rows).sum::<u64>() / SAMPLE_ROWS).max(1);
         let schema = schema(&options);
         let draw = |part: &ScanPart| {
@@ -93,8 +101,12 @@ impl Samples {
             );
             async { codec::decode(&reply.await??, &schema, &Default::default()) }
         };
-        let drawn = tokio::time::timeout(PATIENCE, try_join_all(chosen.iter().map(draw))).await.ok()?.ok()?;
-        let sample = Batch::concat(drawn, &schema).ok()?;
+        let drawn =
+            timeout(PATIENCE, enough_of(chosen.iter().map(draw).collect(), statement.engine.is_large()))
+                .await
+                .ok()?
+                .ok()?;
+        let sample = Sample { rows: Batch::concat(drawn, &schema).ok()?, one_in };
         self.0.insert(key, Kept { sample: sample.clone(), taken: Instant::now(), of_rows: rows });
         Some(sample)
     }
@@ -112,8 +124,27 @@ async fn choose(statement: &Statement, located: &Located) -> Result<Vec<ScanPart
     }
     let stretches = Vec::from_iter(spaced(located.stretches.iter().collect(), all_rows));
     let plans = stretches.iter().map(|stretch| statement.plan_scan(located.table, &stretch.range, &[]));
-    let plans = try_join_all(Vec::from_iter(plans)).await?;
+    let plans = enough_of(plans.collect(), statement.engine.is_large()).await?;
     Ok(among(plans.iter().flatten().collect()))
+}
+
+/// Their results, in order. Among many nodes one is always slow, so it may skip the last quarter, once those have taken
+/// half as long again as the rest.
+async fn enough_of<T>(all: Vec<impl Future<Output = Result<T>>>, may_skip: bool) -> Result<Vec<T>> {
+    let (began, spare) = (Instant::now(), if may_skip { all.len() / 4 } else { 0 });
+    let mut results = Vec::from_iter(all.iter().map(|_| None));
+    let numbered = all.into_iter().enumerate().map(|(nth, own)| own.map_ok(move |result| (nth, result)));
+    let mut waiting = FuturesUnordered::from_iter(numbered);
+    while waiting.len() > spare
+        && let Some((nth, result)) = waiting.try_next().await?
+    {
+        results[nth] = Some(result);
+    }
+    let deadline = Instant::now() + began.elapsed() / 2;
+    while let Ok(Ok(Some((nth, result)))) = timeout_at(deadline, waiting.try_next()).await {
+        results[nth] = Some(result);
+    }
+    Ok(results.into_iter().flatten().collect())
 }
 
 /// At most [`SAMPLED_PARTS`] of `all`, with about as many rows between each and the next.
@@ -144,5 +175,23 @@ impl Draw {
         let mut reply = Vec::new();
         codec::encode(&Batch::concat(drawn, &schema)?, None, &mut reply);
         Ok(reply.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_sample_does_without_its_slowest_quarter() {
+        for (may_skip, expected, millis) in [(true, 7, 15), (false, 8, 900)] {
+            let (began, delays) = (Instant::now(), [10, 14, 3, 10, 9, 2, 7, 900]);
+            let draw = async |delay| {
+                tokio::time::sleep(Duration::from_millis(delay)).await;
+                Ok(delay)
+            };
+            assert_eq!(enough_of(delays.map(draw).into(), may_skip).await.unwrap(), delays[..expected]);
+            assert_eq!(began.elapsed().as_millis(), millis);
+        }
     }
 }

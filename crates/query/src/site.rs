@@ -7,8 +7,8 @@
 use std::fmt::Display;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -100,6 +100,8 @@ pub enum Order {
     Pull(Vec<usize>),
     /// The same. These nodes are late, so their files are better rebuilt than fetched.
     Shun(Vec<NodeId>),
+    /// Since version 7, before the start. Shuffles go by [`Roster::even_slots`].
+    ShareEvenly,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -148,6 +150,8 @@ pub struct Site {
     pub reached: HashMap<usize, SetOnce<()>>,
     pub counters: Vec<Counters>,
     pub spilled: AtomicU64,
+    /// See [`Order::ShareEvenly`]. All of a run's sites must agree.
+    pub shares_evenly: AtomicBool,
     /// The first error. The site's streams stay open after it, so that the gateway hears of the cause
     /// and not of a broken stream.
     pub failure: SetOnce<Error>,
@@ -210,6 +214,7 @@ impl Site {
             reached: later_sides(&plan).map(|side| (side.number, SetOnce::new())).collect(),
             plan: plan.clone(),
             spilled: AtomicU64::new(0),
+            shares_evenly: false.into(),
             failure: SetOnce::new(),
             outboxes: Mutex::default(),
             ended: CancellationToken::new(),
@@ -429,6 +434,7 @@ pub async fn serve(engine: Arc<Engine>, enlist: Enlist, mut reports: Sender, mut
                     shunned = Arc::from(nodes);
                     engine.storage.shun(&shunned);
                 }
+                Order::ShareEvenly => site.shares_evenly.store(true, Relaxed),
                 Order::Reach(side) => site.reach(side),
                 Order::Count => reports.send(encode(&site.count())).await?,
             }

@@ -13,9 +13,10 @@ mod turn;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Instant;
 
 use async_stream::try_stream;
-use futures::future::{join_all, try_join_all};
+use futures::future::{join_all, try_join, try_join_all};
 use lg_types::{Error, NodeId, Result, shrunk};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
@@ -26,7 +27,9 @@ pub use self::locate::Located;
 pub use self::receipts::Receipts;
 use crate::batch::{self, BATCH_ROWS, Batch, Batches};
 
+use crate::engine::outcome;
 use crate::held::HeldRows;
+use crate::latecomers::MANY_NODES;
 use crate::memory::Budget;
 use crate::optimize::{self, Doubts, Estimator, ScanFacts, Width};
 use crate::part::{Common, Holds, Reading};
@@ -51,6 +54,7 @@ pub struct Statement {
     pub avoided: Mutex<Vec<NodeId>>,
     /// Other queries wait for what this one holds.
     pub is_wanted: SetOnce<()>,
+    began: Instant,
     snapshot: Arc<dyn Snapshot>,
     /// Its place among its role's large shuffles, until it has given a row.
     turn: Mutex<Option<Place>>,
@@ -99,6 +103,7 @@ impl Statement {
             progress,
             avoided: Mutex::default(),
             is_wanted: SetOnce::new(),
+            began: Instant::now(),
             snapshot,
             names,
             nests_at_home: false.into(),
@@ -226,22 +231,25 @@ impl Statement {
             Op::Held(own) if own.batches.is_none() => own.batches = held.next(),
             _ => {}
         });
-        let located = try_join_all(scans.iter().map(|scan| self.locate(scan, scans.len()))).await?;
         let has_join = root.plan.nodes().iter().any(|node| matches!(node.op, Op::Join(_)));
-        let mut avoided = self.avoided.lock().clone();
+        let study = async {
+            let located = try_join_all(scans.iter().map(|scan| self.locate(scan, scans.len()))).await?;
+            self.probe("located");
+            let sampled =
+                has_join && located.iter().map(Located::rows).sum::<u64>() >= shrunk(MIN_SAMPLED_ROWS, 2);
+            let facts = scans.iter().zip(&located).map(|(scan, located)| self.facts(scan, located, sampled));
+            let facts = join_all(facts).await;
+            self.probe("sampled");
+            Ok((located, facts))
+        };
         // Without a join, a node's pages are usually far more bytes than what it would send of them.
-        if has_join {
-            avoided.extend(self.engine.late_nodes());
-        }
+        let late = async { if has_join { self.late_nodes(&scans, is_nested).await } else { Ok(Vec::new()) } };
+        let (late, (located, mut facts)) = try_join(late, study).await?;
+        let mut avoided = [&self.avoided.lock()[..], &late].concat();
         avoided.extend((venue == Venue::Away).then_some(self.engine.host.node));
         let roster = placement::roster(&self.engine, &root.plan, &located, self.request.workers, &avoided);
         let roster = if venue == Venue::Home { roster.at_home() } else { roster };
 
-        let sampled =
-            has_join && located.iter().map(Located::rows).sum::<u64>() >= shrunk(MIN_SAMPLED_ROWS, 2);
-        let mut facts =
-            join_all(scans.iter().zip(&located).map(|(scan, located)| self.facts(scan, located, sampled)))
-                .await;
         if has_join && self.request.joins_in_place && self.engine.host.active_version() >= Homes::SINCE {
             for (facts, located) in facts.iter_mut().zip(&located) {
                 facts.homes = placement::homes(located, &facts.table, &roster).map(Arc::new);
@@ -251,7 +259,30 @@ impl Statement {
         let width = Width { workers: roster.workers, nodes: roster.worker_sites().len() };
         let root = optimize::arrange(root, &mut estimator, width, has_new_ops, &mut names);
         let memory = placement::memory(&root.plan, &estimator, &roster);
-        Ok(Staged { root, names, roster, located, memory })
+        Ok(Staged { root, names, roster, located, memory, late })
+    }
+
+    /// Logs that a round of planning is over, if the probes are on.
+    fn probe(&self, round: &str) {
+        tracing::trace!(target: "probe::plan", round, micros = self.began.elapsed().as_micros());
+    }
+
+    /// Those that a join had better do without. A wide one calls the roll while it waits for its owners.
+    async fn late_nodes(&self, scans: &[Scan], is_nested: bool) -> Result<Vec<NodeId>> {
+        let (engine, map, tables) =
+            (self.engine.clone(), self.engine.control.map(), &self.part.common.tables);
+        let ranges =
+            scans.iter().flat_map(|scan| scan.ranges.iter().map(|range| (tables[scan.table].id, range)));
+        let tablets =
+            || ranges.flat_map(|(table, range)| map.tablets_in(table, range)).take(MANY_NODES).count();
+        let mut late = engine.late_nodes();
+        if !is_nested && engine.is_large() && self.request.workers.unwrap_or_else(tablets) >= MANY_NODES {
+            // In a task of its own, or the time to read the owners' answers would count as the nodes'.
+            late.extend(
+                outcome(engine.scheduler.tasks(), async move { Ok(engine.roll_call().await) }).await?,
+            );
+        }
+        Ok(late)
     }
 
     async fn facts(&self, scan: &Scan, located: &Located, sampled: bool) -> ScanFacts {

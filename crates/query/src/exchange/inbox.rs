@@ -10,9 +10,9 @@ use lg_mux::Receiver;
 use lg_types::{Error, NodeId, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
-use super::codec;
 use super::frame::{self, Frame, Kind};
 use super::symbols::{Remembered, Tables};
+use super::{codec, room_for};
 use crate::batch::{Batch, Batches};
 use crate::plan::{Op, Plan, Route};
 use crate::site::{Roster, lost};
@@ -68,7 +68,13 @@ impl Inbox {
             _ => (1, nodes),
         };
         // A merge chooses whose rows it takes next, so the others' must not fill that one's room.
-        let room_bytes = if is_sorted { 1 } else { (consumers * ROOM_BYTES).min(u32::MAX as usize) };
+        let room_bytes = match exchange.op {
+            _ if is_sorted => 1,
+            Op::Exchange(Route::Hash { .. }) => {
+                (consumers * ROOM_BYTES).max(room_for(sources)).min(u32::MAX as usize)
+            }
+            _ => ROOM_BYTES,
+        };
         let (shared, room) = (Arc::new(Semaphore::new(room_bytes)), || Arc::new(Semaphore::new(room_bytes)));
         let queue = |_| {
             let (pieces, receiver) = mpsc::unbounded_channel();

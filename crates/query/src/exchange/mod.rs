@@ -2,7 +2,8 @@
 //!
 //! An exchange has one credit-controlled stream for each pair of nodes, which their workers share, and a
 //! queue before each consumer. A node's queues share their room, so that one late consumer stops nobody.
-//! A producer waits when a stream or that room is full, so memory is bounded.
+//! A shuffle's streams likewise share a backlog at the sender, so that one full stream leaves no other link idle.
+//! A producer waits when that room, or a stream and the backlog, are full, so memory is bounded.
 //!
 //! Waiting cannot deadlock. A plan is a tree; every worker reads its inputs in the same order, each to
 //! its end or until it drops it; and it takes an input's rows from all producers in whatever order they
@@ -30,6 +31,11 @@ use serde::{Deserialize, Serialize};
 pub use self::inbox::Inbox;
 pub use self::outbox::{Outbox, produce};
 use crate::site::SiteId;
+
+/// What a shuffle may hold at each end for so many other nodes. With less, one node's wait would stop the rest.
+pub fn room_for(nodes: usize) -> usize {
+    (nodes * (512 << 10)).min(24 << 20)
+}
 
 /// Opens one exchange's stream to one node, which ends its own side at once, as a receipt.
 #[derive(Serialize, Deserialize)]

@@ -1,7 +1,8 @@
 //! The sending side of an exchange.
 
-use std::sync::atomic::AtomicUsize;
+use std::future::{pending, poll_fn};
 use std::sync::atomic::Ordering::{AcqRel, Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -9,13 +10,13 @@ use futures::TryStreamExt;
 use futures::future::try_join_all;
 use lg_mux::{Lane, Sender};
 use lg_types::Result;
-use tokio::sync::{Mutex, SetOnce};
+use tokio::sync::{Mutex, MutexGuard, OwnedSemaphorePermit, RwLock, Semaphore, SetOnce};
 
 use super::frame::{self, Kind};
 use super::inbox::Piece;
 use super::split::Splitter;
 use super::symbols::{Coders, Remembered, Tables};
-use super::{Channel, codec};
+use super::{Channel, codec, room_for};
 use crate::batch::Batch;
 use crate::hash::Keys;
 use crate::operator::{Worker, positions};
@@ -35,7 +36,10 @@ const HEAD_START_BYTES: u64 = 2 << 20;
 /// One exchange's producers on one node.
 pub struct Outbox {
     /// By site. It has none for its own.
-    links: Vec<Option<Mutex<Link>>>,
+    links: Vec<Option<Link>>,
+    /// A permit for each byte that may still wait for a full stream, while its producer goes on.
+    backlog: Arc<Semaphore>,
+    backlog_bytes: usize,
     destinations: Vec<usize>,
     sorter: Option<usize>,
     unfinished: AtomicUsize,
@@ -46,8 +50,16 @@ pub struct Outbox {
 }
 
 struct Link {
-    stream: Sender,
-    rows: u64,
+    stream: Mutex<Stream>,
+    /// Counted before they wait in the backlog, so that the receiver would miss any that never left it.
+    rows: AtomicU64,
+    /// Each message in the backlog holds it, and so keeps the end frame back.
+    open: Arc<RwLock<()>>,
+    ended: SetOnce<()>,
+}
+
+struct Stream {
+    sender: Sender,
     /// Those that the receiver will decode the next rows by.
     tables: Tables,
     remembered: Remembered,
@@ -66,15 +78,21 @@ impl Outbox {
         let link = |index| {
             let header = Channel { site: SiteId { index, ..site.id }, exchange: exchange.number, sorter };
             let to = site.roster.nodes[index];
-            let (stream, mut receipt) = site.engine.net.open(to, Lane::Exchange, &header);
+            let (sender, mut receipt) = site.engine.net.open(to, Lane::Exchange, &header);
             // A few rows are sent without waiting, and a node that never hears of the stream cannot miss them.
             site.spawn(async move { receipt.recv().await.map(drop).map_err(|cause| lost(to, cause)) });
-            Mutex::new(Link { stream, rows: 0, tables: Tables::new(), remembered: Remembered::default() })
+            let stream = Stream { sender, tables: Tables::new(), remembered: Remembered::default() }.into();
+            Link { stream, rows: 0.into(), open: Arc::default(), ended: SetOnce::new() }
         };
         let is_remote = |index| site.roster.receives(index, exchange) && index != site.id.index;
         let links = (0..site.roster.nodes.len()).map(|index| is_remote(index).then(|| link(index))).collect();
+        // Other rows keep their order. And the more producers there are, the more streams they keep busy anyway.
+        let is_shuffle = matches!(exchange.op, Op::Exchange(Route::Hash { .. }));
+        let backlog_bytes = if is_shuffle { room_for(destinations.len()) / producers } else { 0 };
         Outbox {
             links,
+            backlog: Arc::new(Semaphore::new(backlog_bytes)),
+            backlog_bytes,
             destinations,
             sorter,
             unfinished: producers.into(),
@@ -100,10 +118,18 @@ pub fn produce(
     let (mut batches, kept) = (worker.start_coded(input)?, positions(&exchange.output, &input.output)?);
     let roster = &worker.site.roster;
     let mut hashed = match route {
-        Route::Hash { keys, steering, grain } => Some((
-            expr::all_positioned(keys, &input.output)?,
-            Splitter::among_workers(roster.workers, worker.index % roster.workers, steering.clone(), *grain),
-        )),
+        Route::Hash { keys, steering, grain } => {
+            let mut splitter = Splitter::among_workers(
+                roster.workers,
+                worker.index % roster.workers,
+                steering.clone(),
+                *grain,
+            );
+            if worker.site.shares_evenly.load(Relaxed) {
+                splitter = splitter.with_slots(roster.even_slots());
+            }
+            Some((expr::all_positioned(keys, &input.output)?, splitter))
+        }
         _ => None,
     };
     let mut loads = vec![Load::default(); roster.nodes.len()];
@@ -136,6 +162,7 @@ pub fn produce(
     })
 }
 
+#[derive(Clone)]
 struct Producer {
     worker: Worker,
     outbox: Arc<Outbox>,
@@ -201,10 +228,12 @@ impl Producer {
     /// Sends to all nodes at once, so that one full stream leaves no other link idle.
     async fn deal(&self, loads: &mut [Load], is_last: bool) -> Result<()> {
         let send = async |(to, Load { open, full, plain }): (usize, &mut Load)| {
-            let Some(link) = &self.outbox.links[to] else { return self.keep(std::mem::take(plain)).await };
+            if self.outbox.links[to].is_none() {
+                return self.keep(std::mem::take(plain)).await;
+            }
             full.extend((is_last && open.rows > 0).then(|| open.take()));
             for message in std::mem::take(full) {
-                self.send(to, link, message).await?;
+                self.send(to, message).await?;
             }
             Ok(())
         };
@@ -214,9 +243,14 @@ impl Producer {
         try_join_all(sends).await.map(drop)
     }
 
-    async fn give_way(&self) {
+    /// The exchange that it must let go first by now.
+    fn earlier(&self) -> Option<&Outbox> {
         let is_ahead = self.worker.site.counters[self.number].bytes.load(Relaxed) > HEAD_START_BYTES;
-        if let Some(earlier) = self.outbox.earlier.as_ref().filter(|_| is_ahead) {
+        self.outbox.earlier.as_deref().filter(|_| is_ahead)
+    }
+
+    async fn give_way(&self) {
+        if let Some(earlier) = self.earlier() {
             earlier.finished.wait().await;
         }
     }
@@ -231,7 +265,7 @@ impl Producer {
             message.take()
         };
         let send = async |to: usize| match &self.outbox.links[to] {
-            Some(link) => self.send(to, link, message.get_or_init(encode).clone()).await,
+            Some(_) => self.send(to, message.get_or_init(encode).clone()).await,
             None => self.keep(vec![(consumer, batch.clone())]).await,
         };
         try_join_all(self.outbox.destinations.iter().copied().map(send)).await.map(drop)
@@ -253,18 +287,55 @@ impl Producer {
         Ok(())
     }
 
-    async fn send(&self, to: usize, link: &Mutex<Link>, message: Message) -> Result<()> {
-        let link = &mut *link.lock().await;
-        if !link.tables.starts_with(&message.tables) {
+    /// Leaves `message` to a task of its own if its stream is full, and the backlog is not.
+    async fn send(&self, to: usize, message: Message) -> Result<()> {
+        let link = self.link(to);
+        link.rows.fetch_add(message.rows, Relaxed);
+        let bytes = u32::try_from(message.bytes.len()).unwrap_or(u32::MAX);
+        let room = tokio::select! { biased;
+            mut stream = self.until_ready(to) => return self.write(to, &mut stream, message).await,
+            room = self.take_room(bytes) => room,
+        };
+        let (producer, held) = (self.clone(), (room, link.open.clone().read_owned().await));
+        self.worker.site.spawn(async move {
+            let _held = held;
+            producer.write(to, &mut *producer.until_ready(to).await, message).await
+        });
+        Ok(())
+    }
+
+    async fn take_room(&self, bytes: u32) -> OwnedSemaphorePermit {
+        // A message that could never fit would stand in the way of the others.
+        if bytes as usize > self.outbox.backlog_bytes {
+            return pending().await;
+        }
+        self.outbox.backlog.clone().acquire_many_owned(bytes).await.expect("it is never closed")
+    }
+
+    fn link(&self, to: usize) -> &Link {
+        self.outbox.links[to].as_ref().expect("the caller saw a link")
+    }
+
+    /// Waits until that stream takes a message, or has failed.
+    async fn until_ready(&self, to: usize) -> MutexGuard<'_, Stream> {
+        if let Some(Some(earlier)) = self.earlier().map(|earlier| &earlier.links[to]) {
+            earlier.ended.wait().await;
+        }
+        let mut stream = self.link(to).stream.lock().await;
+        let _ = poll_fn(|cx| stream.sender.poll_ready(cx)).await;
+        stream
+    }
+
+    async fn write(&self, to: usize, stream: &mut Stream, message: Message) -> Result<()> {
+        if !stream.tables.starts_with(&message.tables) {
             let mut tables = Vec::new();
             frame::append(&mut tables, Kind::Symbols, 0, 0, |body| {
-                link.remembered.describe(&message.tables, body)
+                stream.remembered.describe(&message.tables, body)
             });
-            self.transmit(to, link, tables.into()).await?;
-            link.tables = message.tables;
+            self.transmit(to, stream, tables.into()).await?;
+            stream.tables = message.tables;
         }
-        link.rows += message.rows;
-        self.transmit(to, link, message.bytes).await
+        self.transmit(to, stream, message.bytes).await
     }
 
     /// The last producer on the node ends its streams.
@@ -274,9 +345,10 @@ impl Producer {
                 self.worker.site.inboxes[&self.number].end_source(None).await;
                 return Ok(());
             };
-            let (link, mut message) = (&mut *link.lock().await, Vec::new());
-            frame::append(&mut message, Kind::End, 0, link.rows, |_| ());
-            self.transmit(to, link, message.into()).await
+            let (_closed, mut message) = (link.open.write().await, Vec::new());
+            frame::append(&mut message, Kind::End, 0, link.rows.load(Relaxed), |_| ());
+            let _ = link.ended.set(());
+            self.transmit(to, &mut *link.stream.lock().await, message.into()).await
         };
         if self.outbox.unfinished.fetch_sub(1, AcqRel) == 1 {
             let _ = self.outbox.finished.set(());
@@ -285,9 +357,9 @@ impl Producer {
         Ok(())
     }
 
-    async fn transmit(&self, to: usize, link: &mut Link, message: Bytes) -> Result<()> {
+    async fn transmit(&self, to: usize, stream: &mut Stream, message: Bytes) -> Result<()> {
         let site = &self.worker.site;
         site.counters[self.number].wire_bytes.fetch_add(message.len() as u64, Relaxed);
-        link.stream.send(message).await.map_err(|cause| lost(site.roster.nodes[to], cause))
+        stream.sender.send(message).await.map_err(|cause| lost(site.roster.nodes[to], cause))
     }
 }

@@ -32,6 +32,8 @@ pub struct Splitter {
     grain: u32,
     /// The share of the worker that does the splitting.
     own: usize,
+    /// Keys spread evenly over these, each of which names a share. Without them, over the shares themselves.
+    slots: Option<Vec<usize>>,
     /// Each share's rows in the batch at hand.
     chosen: Vec<Vec<u32>>,
     lots: Vec<Lot>,
@@ -62,6 +64,7 @@ impl Splitter {
             scatters_nulls: false,
             grain: 0,
             own: 0,
+            slots: None,
             chosen,
             lots,
             bytes: 0,
@@ -71,6 +74,10 @@ impl Splitter {
     /// For a shuffle, in which each share is a worker.
     pub fn among_workers(workers: usize, own: usize, steering: Steering, grain: u32) -> Splitter {
         Splitter { steering, grain, own, ..Splitter::new(workers, hash::SHUFFLE_ROUND) }
+    }
+
+    pub fn with_slots(self, slots: Vec<usize>) -> Splitter {
+        Splitter { slots: Some(slots), ..self }
     }
 
     /// Returns the stretches that were not piled up, each with its share.
@@ -97,11 +104,12 @@ impl Splitter {
         let (mut stretches, mut start) = (Vec::new(), 0);
         for stretch in keys.chunk_by(|a, b| a >> grain == b >> grain) {
             let (number, count) = (stretch[0] >> grain, self.chosen.len());
-            let share = match &self.steering {
-                Steering::Home(homes) => {
+            let share = match (&self.steering, &self.slots) {
+                (Steering::Home(homes), _) => {
                     homes.worker(number << grain, count, |own| hash::share_in_turn(number, own))
                 }
-                _ => hash::share_in_turn(number, count),
+                (_, Some(slots)) => slots[hash::share_in_whole_turns(number, slots.len())],
+                (_, None) => hash::share_in_turn(number, count),
             };
             if stretch.len() >= least_rows {
                 stretches.push((share, batch.slice(start, stretch.len())));
@@ -116,10 +124,14 @@ impl Splitter {
     fn choose_by_hash(&mut self, keys: &Keys) {
         let (count, nulls) = (self.chosen.len(), self.scatters_nulls.then(|| keys.nulls()).flatten());
         let ordinals = if let Steering::Home(_) = self.steering { keys.ordinals() } else { Vec::new() };
+        let share = |hash| match &self.slots {
+            Some(slots) => slots[hash::share(hash, self.round, slots.len())],
+            None => hash::share(hash, self.round, count),
+        };
         for (hash, row) in keys.hashes().into_iter().zip(0..) {
             match &self.steering {
                 _ if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row as usize)) => {
-                    self.chosen[hash::share(row.into(), self.round, count)].push(row)
+                    self.chosen[share(row.into())].push(row)
                 }
                 Steering::Stay(hot) if hot.contains(&hash) => self.chosen[self.own].push(row),
                 Steering::Copy(hot) if hot.contains(&hash) => {
@@ -129,7 +141,7 @@ impl Splitter {
                     let choose = |own| hash::share(hash, self.round, own);
                     self.chosen[homes.worker(ordinals[row as usize], count, choose)].push(row)
                 }
-                _ => self.chosen[hash::share(hash, self.round, count)].push(row),
+                _ => self.chosen[share(hash)].push(row),
             }
         }
     }
@@ -181,8 +193,11 @@ impl Splitter {
 
 #[cfg(test)]
 mod tests {
+    use lg_types::NodeId;
+
     use super::*;
     use crate::exchange::codec::tests::{coded, sample};
+    use crate::site::Roster;
 
     #[test]
     fn each_share_gets_its_rows_in_order() {
@@ -197,6 +212,21 @@ mod tests {
             let own: Vec<_> =
                 keys.hashes().into_iter().map(|hash| hash::share(hash, 1, 5) == share).collect();
             assert_eq!(dealt.columns, batch.filter(&own.into()).unwrap().columns);
+        }
+    }
+
+    #[test]
+    fn each_of_50_nodes_gets_an_even_part_of_a_shuffle_among_64_workers() {
+        let roster = Roster { nodes: (0..=50).map(NodeId).collect(), workers: 64 };
+        let keys = Int64Array::from_iter_values(-10_000..610 * 256 - 10_000);
+        let batch = Batch { rows: keys.len(), columns: vec![Arc::new(keys)] };
+        for grain in [0, 8] {
+            let mut splitter =
+                Splitter::among_workers(64, 0, Steering::None, grain).with_slots(roster.even_slots());
+            let (mut dealt, mut rows) = (splitter.push(&Keys(batch.clone()), &batch), [0; 51]);
+            dealt.extend(splitter.drain().unwrap());
+            dealt.iter().for_each(|(worker, own)| rows[roster.place(*worker).0] += own.rows);
+            assert!(rows.iter().all(|own| own * 50 < batch.rows * 116 / 100), "{rows:?}");
         }
     }
 

@@ -14,7 +14,7 @@ use crate::batch::Batch;
 use crate::eval::Evaluator;
 use crate::hash::Keys;
 use crate::plan::{Column, Homes, Id, Ids, JoinKind, Op, Plan, Scan, expr};
-use crate::sample::SAMPLED_PARTS;
+use crate::sample::{SAMPLED_PARTS, Sample};
 
 /// One worker of 64 should have 1.6% of the rows, so a key with this share triples its work.
 const HOT_SHARE: f64 = 0.03;
@@ -32,7 +32,7 @@ pub struct ScanFacts {
     /// Those of the files that its filter does not exclude.
     pub read: f64,
     /// Rows from all over those ranges, with the scan's columns.
-    pub sample: Option<Batch>,
+    pub sample: Option<Sample>,
     pub homes: Option<Arc<Homes>>,
 }
 
@@ -200,7 +200,8 @@ impl Estimator {
 
     fn scan(&mut self, scan: &Scan) -> f64 {
         let ScanFacts { table, rows, read, sample, .. } = &self.scans[scan.slot];
-        let sample = sample.as_ref().filter(|sample| sample.rows > 0);
+        let one_in = sample.as_ref().map_or(1, |sample| sample.one_in);
+        let sample = sample.as_ref().map(|sample| &sample.rows).filter(|sample| sample.rows > 0);
         for (index, (column, position)) in scan.columns.iter().enumerate() {
             let unique = table.key == [*position];
             let mut domain = Domain {
@@ -217,7 +218,7 @@ impl Estimator {
             };
             if let Some(sample) = sample {
                 // A sample only guides the plan, so one that cannot be read is passed over.
-                let _ = domain.learn(column, &sample.select(&[index]));
+                let _ = domain.learn(column, &sample.select(&[index]), one_in, *read);
             }
             self.domains.insert(column.id, domain);
         }
@@ -268,7 +269,7 @@ impl Domain {
         }
     }
 
-    fn learn(&mut self, column: &Column, sample: &Batch) -> Result<()> {
+    fn learn(&mut self, column: &Column, sample: &Batch, one_in: u64, read: f64) -> Result<()> {
         let size = sample.rows as f64;
         self.bytes = Some(sample.bytes() as f64 / size);
         let mut counts: HashMap<u64, f64> = HashMap::default();
@@ -295,8 +296,12 @@ impl Domain {
                 self.distinct = most.min(max as f64 - min as f64 + 1.0);
             }
             // A sample comes from a few parts, and so makes the key that they are cut by look crowded.
-            if self.leads && column.ty.is_integer() && once > size * 0.9 {
-                self.grain = self.grain.max(((self.distinct / LEAST_STRETCHES).log2() as u32).min(MAX_GRAIN));
+            if self.leads && column.ty.is_integer() {
+                // A key's rows lie together, so those parts have all of them, however small the parts are.
+                let twins = counts.values().map(|count| count * (count - 1.0)).sum::<f64>() / size;
+                let keys = if once > size * 0.9 { self.distinct } else { 0.0 };
+                let keys = keys.max(read / (1.0 + twins * one_in as f64));
+                self.grain = self.grain.max(((keys / LEAST_STRETCHES).log2() as u32).min(MAX_GRAIN));
             }
         }
         Ok(())
