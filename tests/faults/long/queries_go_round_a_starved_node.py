@@ -23,7 +23,9 @@ async def stutter(c):
 
 
 def rebuilt(c):
-    pages = [urllib.request.urlopen(f"http://127.0.0.1:{c.port + 2 * c.step + n}/metrics").read() for n in c.members]
+    pages = [
+        urllib.request.urlopen(f"http://127.0.0.1:{c.port + 2 * c.step + n}/metrics").read() for n in range(1, SLOW)
+    ]
     return sum(map(int, re.findall(rb"^leasegrid_reads_rebuilt_total (\d+)", b"\n".join(pages), re.M)))
 
 
