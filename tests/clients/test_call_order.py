@@ -164,6 +164,7 @@ MERGE INTO t USING (SELECT 9 id) s ON t.id = s.id WHEN MATCHED THEN UPDATE SET n
 SELECT set_config('app.tenant', '3', true), (SELECT n FROM t WHERE id = tenant())
 SELECT sign_in(3), (SELECT n FROM t WHERE id = current_setting('app.tenant')::int)
 SELECT sign_in(3), (SELECT n FROM t WHERE id = tenant()), 3 IN (SELECT tenant())
+SELECT n FROM sign_in(3), t WHERE id = tenant()
 SELECT count(*) FROM empty, f(7)
 WITH new AS (SELECT f(7)) DELETE FROM empty USING new
 WITH new AS (SELECT f(7)) SELECT * FROM t, new WHERE id IN (8, 9)
@@ -172,6 +173,10 @@ WITH me AS (SELECT first_due() x)
   SELECT t.id, u.id FROM t LEFT JOIN u ON u.id = t.id AND (u.n = 2 OR u.id = (SELECT x FROM me))
 WITH me AS (SELECT blind(2) x)
   SELECT id FROM me, t WHERE EXISTS (SELECT FROM u WHERE u.id = t.id AND (n = 2 OR id = (SELECT x FROM me)))
+WITH me AS (SELECT blind(2) x)
+  UPDATE t SET n = 0 WHERE EXISTS (SELECT FROM u WHERE u.id = t.id AND (n = 2 OR id = (SELECT x FROM me)))
+SELECT id FROM t WHERE id < 2 OR id IN (SELECT blind(id) FROM due)
+INSERT INTO t SELECT id + 10, x FROM (SELECT id, blind(id) x FROM u) s JOIN due USING (id) LIMIT 100
 WITH calls AS (SELECT blind(id) x FROM t) SELECT x FROM calls JOIN u ON u.id = x LIMIT 100
 UPDATE t SET n = (SELECT n FROM u WHERE u.id = t.id) WHERE f(id) > 0
 UPDATE t SET n = CASE WHEN f(id) IN (SELECT id FROM due) THEN 0 END
@@ -198,8 +203,12 @@ INSERT INTO t SELECT id + 10, x FROM (SELECT id, f(id) x FROM u) s LEFT JOIN due
 UPDATE t SET n = 1 RETURNING in_plpgsql((SELECT n FROM u WHERE u.id = t.id))
 UPDATE t SET n = 0 WHERE EXISTS (SELECT FROM u WHERE in_plpgsql(u.n) > t.id)
 SELECT id, (SELECT n FROM u WHERE u.id = t.id) FROM t WHERE blind(id) > 0 LIMIT 1
+INSERT INTO t SELECT id + 10, x FROM (SELECT id, blind(id) x FROM u) s JOIN due USING (id) LIMIT 1
+WITH me AS (SELECT blind(2) x) SELECT FROM t LEFT JOIN u ON u.id = t.id AND (u.n > 0 OR u.id = (SELECT x FROM me))
 SELECT id FROM t WHERE id < 9 OR id IN (SELECT blind(id) FROM due)
 SELECT set_config('app.tenant', '3', true), (SELECT n FROM u WHERE u.id = t.id AND u.n = tenant()) FROM t
+SELECT sign_in(3), (SELECT n FROM u WHERE u.id = t.id AND u.n = tenant()) FROM t ORDER BY id
+SELECT DISTINCT sign_in(3), (SELECT n FROM u WHERE u.id = t.id AND u.n = tenant()) FROM t
 """
 
 
@@ -276,11 +285,12 @@ def test_a_waiter_tests_again_what_a_stage_has_tested(twins, statement):
         "EXIT WHEN job.id = 15",
     ],
 )
-@pytest.mark.parametrize("condition", ["true", "blind(id) > (SELECT blind(2))", "is_there(id - 1)"])
+@pytest.mark.parametrize("condition", ["true", "blind(id) > (SELECT blind(2))", "is_there(id - 1)", "changed() < 15"])
 def test_a_loop_that_leases_in_parts_meets_each_row_once(twins, body, condition):
     block = f"""CREATE TABLE jobs (id int PRIMARY KEY, n int); INSERT INTO jobs SELECT generate_series(1, 130), 0;
         CREATE FUNCTION is_there(x int) RETURNS bool STABLE LANGUAGE sql
             AS 'SELECT EXISTS (SELECT FROM jobs WHERE id = x AND n = 0)';
+        CREATE FUNCTION changed() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM jobs WHERE n > 0';
         DO $$ DECLARE job record; other record; total int := 0; BEGIN
             FOR job IN SELECT * FROM jobs WHERE {condition} ORDER BY id FOR UPDATE
             LOOP {body}; total := total + job.id; END LOOP;

@@ -51,7 +51,7 @@ impl Binder<'_> {
         // Where PostgreSQL must sort, it too runs the subqueries first.
         if select.distinct.is_none()
             && (query.order.is_empty()
-                || late.iter().any(|(_, value)| self.configures(value)) && self.index_gives_order(&plan))
+                || late.iter().any(|(_, value)| self.may_configure(value)) && self.index_gives_order(&plan))
         {
             let rows = if query.order.is_empty() { &mut plan } else { &mut plan.inputs[0] };
             let mut computed = late.iter_mut().peekable();
@@ -103,8 +103,11 @@ impl Binder<'_> {
         }
         let (compared, given) =
             (expr::ids(&compared), expr::ids(self.level().fields.iter().map(|field| &field.expr)));
-        let acts = |(_, expr): &(Column, Expr)| self.system.effect_of(expr) != Effect::None;
         let Op::Compute(columns) = &mut node.op else { return Ok(Vec::new()) };
+        if distinct {
+            self.name_missed_settings(&node.inputs[0], columns.iter_mut().map(|(_, value)| value));
+        }
+        let acts = |(_, expr): &(Column, Expr)| self.system.effect_of(expr) != Effect::None;
         // A subquery in `FROM` may have computed these.
         if columns.iter().any(|(column, _)| given.contains(&column.id)) || !locks && !columns.iter().any(acts)
         {

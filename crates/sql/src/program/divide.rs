@@ -245,6 +245,11 @@ impl Cutter<'_> {
     }
 }
 
+fn is_stable_call(plan: &Plan) -> bool {
+    matches!(&plan.op, Op::Compute(only) if plan.inputs[0].is_unit()
+        && matches!(&only[..], [(_, value)] if expr::calls_stable_routine(value) && call::only_reads(value)))
+}
+
 /// Puts each stage after those that it reads. One that nothing reads never runs.
 struct Order<'a> {
     shared: &'a [Rooted],
@@ -316,7 +321,11 @@ impl Order<'_> {
         let mut needs: Vec<_> =
             plan.shared_reads().into_iter().map(|index| (index, StageResult::Shared(index))).collect();
         plan.ops().into_iter().flat_map(Op::exprs).for_each(|expr| self.find_params(expr, &mut needs));
-        needs.sort_by_key(|(index, _)| *index);
+        // A stable call that runs once may use a setting that a function in `FROM` changes.
+        let has_volatile =
+            needs.iter().any(|own| self.shared[own.0].plan.any_expr(expr::calls_volatile_routine));
+        let follows = |plan: &Plan| has_volatile && is_stable_call(plan);
+        needs.sort_by_key(|(index, _)| (follows(&self.shared[*index].plan), *index));
         needs.into_iter().for_each(|(index, result)| self.add(index, result));
     }
 

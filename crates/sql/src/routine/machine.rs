@@ -221,14 +221,14 @@ impl Executor<'_> {
             self.session.txn.show_only(writes);
             (self.attempt.wrote, self.attempt.lets_routines_write) = (true, true);
         }
-        while let Some(stream) = &mut output.more {
-            match self.next_rows(stream, LATER_PART).await? {
-                Some(rows) if rows.is_empty() => {}
-                Some(rows) => return Ok(rows),
+        let mut part = Vec::new();
+        while let Some(stream) = output.more.as_mut().filter(|_| part.len() < LATER_PART) {
+            match self.next_rows(stream, LATER_PART - part.len()).await? {
+                Some(rows) => part.extend(rows),
                 None => output.more = None,
             }
         }
-        Ok(Vec::new())
+        Ok(part)
     }
 
     async fn answer(&mut self, statement: &Statement, mut output: Output, wanted: Wanted) -> Result<Answer> {

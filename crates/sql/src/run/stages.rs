@@ -312,6 +312,7 @@ impl Executor<'_> {
         self.attempt.duties.turn = program.turns.last().copied().unwrap_or(0);
         self.session.txn.rely_again(relies_since, self.attempt.acted);
         self.offer_late_stages(program, execution);
+        Box::pin(self.check_branches(&doubts, &program.body, execution)).await?;
         let mut output = self.run_body(&program.body, execution).await?;
         // A routine takes the rows that it wants at once, and a client may never.
         let is_taken = self.session.transaction.nesting.depth > 0 && execution.arguments.wanted.is_some();

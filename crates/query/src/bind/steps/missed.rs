@@ -19,6 +19,10 @@ fn any_name() -> Expr {
 type Subqueries<'p> = [(Ids, &'p Plan)];
 
 impl Binder<'_> {
+    pub(in crate::bind) fn may_configure(&self, value: &Expr) -> bool {
+        self.configures(value) || expr::calls_volatile_routine(value)
+    }
+
     /// `list` is computed, in order, over the rows of `plan`.
     pub(in crate::bind) fn name_missed_settings<'e>(
         &mut self,
@@ -26,7 +30,7 @@ impl Binder<'_> {
         list: impl Iterator<Item = &'e mut Expr>,
     ) {
         let list = Vec::from_iter(list);
-        if list.iter().any(|item| self.configures(item) || expr::calls_volatile_routine(item)) {
+        if list.iter().any(|item| self.may_configure(item)) {
             let given = expr::ids(self.level().fields.iter().map(|field| &field.expr));
             let subqueries = subqueries_among(plan.nodes().into_iter().map(|node| &node.op), &given);
             let mut names = self.settings_of_next_row(plan, list.iter().map(|item| &**item));

@@ -23,12 +23,12 @@ const LEFT_OUT: &str = "a row has reached a stage that was left out: ";
 pub(super) type Places = BTreeSet<usize>;
 
 /// Its class is one of those that wait until a row reaches them.
-fn left_out(place: usize) -> Error {
+pub(super) fn left_out(place: usize) -> Error {
     Error::new(SqlState(*b"22000"), format!("{LEFT_OUT}{place}"))
 }
 
 /// The place of the stage that `error` stands for.
-fn reached_stage(error: &Error) -> Option<usize> {
+pub(super) fn reached_stage(error: &Error) -> Option<usize> {
     error.message.strip_prefix(LEFT_OUT)?.parse().ok()
 }
 

@@ -1,15 +1,18 @@
 //! Watches a volatile function in a stage, for whatever would have come to something else row by row. The stage then gives
 //! its other rows singly if it can. Otherwise the statement is refused.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use lg_query::Results;
 use lg_txn::Unsaved;
 use lg_types::{Error, Result, TableId};
 
 use super::Execution;
+use super::dry_run::{left_out, reached_stage};
 use crate::driver::Executor;
-use crate::program::{Body, Early, Pipeline, Program, Source, StageResult};
+use crate::program::{Body, Early, Pipeline, Program, Source, StageResult, Step};
 use crate::run::stream::Progress;
 use crate::run::{ALL, Count, Held, Output, Values};
 
@@ -20,6 +23,8 @@ pub(super) struct Doubts {
     read: Vec<(TableId, Unsaved, usize)>,
     /// One has written for a row that the statement's limit may cut off.
     has_written: bool,
+    /// The shared queries that have written, and that only a branch reads.
+    in_branches: BTreeSet<usize>,
     /// One reads before all of the statement's writes, or after them all.
     pub is_out_of_turn: bool,
 }
@@ -67,10 +72,13 @@ impl Executor<'_> {
             if writes != sure_writes
                 && (early.may_be_unreached || early.may_be_cut_short && after_first.is_some())
             {
-                if !early.only_at_limit {
-                    return Err(refused(UNREACHED_WRITE));
+                match result {
+                    _ if early.only_at_limit => doubts.has_written = true,
+                    StageResult::Shared(index) if early.only_in_branch => {
+                        _ = doubts.in_branches.insert(index)
+                    }
+                    _ => return Err(refused(UNREACHED_WRITE)),
                 }
-                doubts.has_written = true;
             }
             sure_writes = writes;
             if after_first.is_some() || rows.is_empty() {
@@ -126,6 +134,37 @@ impl Executor<'_> {
         })
     }
 
+    /// Call before `body` runs. Its query is tried with an error in the place of each such stage, and must meet that.
+    pub(super) async fn check_branches(
+        &mut self,
+        doubts: &Doubts,
+        body: &Body,
+        execution: &Execution,
+    ) -> Result<()> {
+        let Pipeline { source, steps } = body.source();
+        let is_whole = !steps.iter().any(|step| matches!(step, Step::Limit { .. }));
+        for &index in &doubts.in_branches {
+            let (Source::Query(part), true) = (source, is_whole) else {
+                return Err(refused(UNREACHED_WRITE));
+            };
+            let mut results = Results::default();
+            (results.given, results.failed) =
+                (execution.results.given.clone(), execution.results.failed.clone());
+            results.given.remove(&index);
+            results.failed.insert(index, left_out(index));
+            let trial = async {
+                let (mut rows, _) =
+                    self.start_query(part, &Execution { results, ..execution.clone() }).await?;
+                while rows.next().await?.is_some() {}
+                Err(refused(UNREACHED_WRITE))
+            };
+            trial
+                .await
+                .or_else(|error| if reached_stage(&error) == Some(index) { Ok(()) } else { Err(error) })?;
+        }
+        Ok(())
+    }
+
     /// Call when the statement has made all its rows.
     pub(super) fn settle_doubts(
         &mut self,
@@ -139,7 +178,8 @@ impl Executor<'_> {
         }
         if let Some(count) = program.limit.as_ref().filter(|_| doubts.has_written) {
             let count = self.compute(count, execution.arguments.over(&[]))?.as_int();
-            if output.more.is_some() || count.is_some_and(|own| own <= output.rows.len() as i64) {
+            let rows = if let Count::Affected(rows) = output.count { rows } else { output.rows.len() as u64 };
+            if output.more.is_some() || count.is_some_and(|own| own <= rows as i64) {
                 return Err(refused(UNREACHED_WRITE));
             }
         }
