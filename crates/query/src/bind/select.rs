@@ -144,7 +144,8 @@ impl Binder<'_> {
         plan = sort(plan, keys);
         targets.all.truncate(targets.shown);
         if let Some(expand) = self.level().expand.take() {
-            plan = self.project(plan.then(expand), &mut targets, |_| true);
+            plan = self.expand_after_sort(plan, expand);
+            plan = self.project(plan, &mut targets, |_| true);
         }
         targets.all.iter_mut().zip(collations).for_each(|((_, expr), own)| expr.collation = own.of_column());
         Ok((Relation { plan, outputs: targets.all }, attempts))

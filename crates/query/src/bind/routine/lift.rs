@@ -65,6 +65,23 @@ impl Binder<'_> {
         }
     }
 
+    /// Puts `expand` on the `sorted` rows, together with the volatile calls in the select list that give its sets.
+    pub(in crate::bind) fn expand_after_sort(&mut self, mut sorted: Plan, expand: Op) -> Plan {
+        let given = expr::ids(self.level().fields.iter().map(|field| &field.expr));
+        let (mut sets, mut calls) = (&expr::ids(expand.exprs()) - &given, Vec::new());
+        let (mut node, mut is_top) = (&mut sorted, true);
+        while matches!(node.op, Op::Compute(_)) || is_top && matches!(node.op, Op::Sort { .. }) {
+            if let Op::Compute(columns) = &mut node.op {
+                let own = columns
+                    .extract_if(.., |(own, value)| sets.contains(&own.id) && calls_volatile_routine(value));
+                calls.splice(..0, own);
+            }
+            sets = &sets - &expr::ids(node.op.exprs());
+            (node, is_top) = (&mut node.inputs[0], false);
+        }
+        sorted.compute(calls).then(expand)
+    }
+
     /// Each row brings the number of its side, and what the calls of that side read.
     pub(super) fn lift_from_union(&mut self, plan: &mut Plan) {
         let Plan { op: Op::Union { columns, sources }, inputs, .. } = plan else { return };
