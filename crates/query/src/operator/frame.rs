@@ -139,12 +139,9 @@ impl Partition<'_> {
             };
             Ok(order.is_lt() || past && order.is_eq())
         };
+        // As in PostgreSQL it never moves back, though at a month's end the target can.
         while *edge < self.span.len() && is_before(*edge)? {
             *edge += 1;
-        }
-        // A month after noon on 30 January is later than a month after the next morning.
-        while *edge > 0 && !is_before(*edge - 1)? {
-            *edge -= 1;
         }
         Ok(*edge)
     }

@@ -4,7 +4,8 @@ import asyncio
 import os
 import sys
 
-from lib import ask, cluster, verdict
+from lib import ask, verdict
+from shared import shared_cluster
 
 OFFSET, POSTGRES = "28 days" if os.environ.get("CONTROL") else "1 month", ["1", "1", "2"]
 
@@ -26,5 +27,5 @@ async def main(c):
     return verdict(expected, got, got == expected)
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16") as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     sys.exit(asyncio.run(main(c)))
