@@ -18,6 +18,7 @@ mod spell;
 mod store;
 mod token_limit;
 mod trust;
+mod type_numbers;
 
 pub use archiving::{Archiving, MissedStop, TOKEN_LEAD};
 pub use changes::{check_size, read_version, save};
@@ -35,3 +36,4 @@ pub use spell::rights_differ;
 pub use store::{CHECK_TIMEOUT, Known, Store, bar_trust};
 pub use token_limit::TokenLimit;
 pub use trust::TRUST;
+pub use type_numbers::reserve_type_numbers;

@@ -8,7 +8,7 @@ use super::{Editor, check_name, free_name};
 use crate::syntax::refuse;
 
 impl Editor<'_> {
-    pub(super) fn create_domain(
+    pub(super) async fn create_domain(
         &mut self,
         CreateDomain { name, value, constraints }: &CreateDomain,
     ) -> Result<()> {
@@ -30,7 +30,7 @@ impl Editor<'_> {
             domain.value.default.clone_from(&base.value.default);
         }
         constraints.iter().try_for_each(|own| self.constrain_domain(&name.name, &mut domain, own))?;
-        self.create_type(name, Values::Domain(domain.into()))
+        self.create_type(name, Values::Domain(domain.into())).await
     }
 
     fn constrain_domain(

@@ -34,10 +34,10 @@ fn existing(labels: &Labels, label: &str) -> Result<usize> {
 }
 
 impl Editor<'_> {
-    pub(super) fn create_enum(&mut self, name: &Name, written: &[String]) -> Result<()> {
+    pub(super) async fn create_enum(&mut self, name: &Name, written: &[String]) -> Result<()> {
         let mut labels = Labels::default();
         written.iter().enumerate().try_for_each(|(position, label)| insert(&mut labels, position, label))?;
-        self.create_type(name, Values::Enum(labels))
+        self.create_type(name, Values::Enum(labels)).await
     }
 
     pub(super) fn change_enum(&mut self, labels: &mut Labels, change: &EnumChange) -> Result<()> {

@@ -603,10 +603,12 @@ impl<'a> Editor<'a> {
                 ["DROP FUNCTION", "DROP PROCEDURE", "DROP ROUTINE"][*kind as usize]
             }
             Define::CreateComposite { name, fields } => {
-                self.create_composite(name, fields).map(|()| "CREATE TYPE")?
+                self.create_composite(name, fields).await.map(|()| "CREATE TYPE")?
             }
-            Define::CreateEnum { name, labels } => self.create_enum(name, labels).map(|()| "CREATE TYPE")?,
-            Define::CreateDomain(create) => self.create_domain(create).map(|()| "CREATE DOMAIN")?,
+            Define::CreateEnum { name, labels } => {
+                self.create_enum(name, labels).await.map(|()| "CREATE TYPE")?
+            }
+            Define::CreateDomain(create) => self.create_domain(create).await.map(|()| "CREATE DOMAIN")?,
             Define::CreateExtension(create) => self.create_extension(create).map(|()| "CREATE EXTENSION")?,
             Define::CreatePublication(create) => {
                 self.create_publication(create).await.map(|()| "CREATE PUBLICATION")?

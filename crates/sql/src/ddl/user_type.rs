@@ -10,10 +10,14 @@ use lg_value::missing;
 use super::{Editor, check_name};
 
 impl Editor<'_> {
-    pub(super) fn create_type(&mut self, name: &Name, values: Values) -> Result<()> {
+    pub(super) async fn create_type(&mut self, name: &Name, values: Values) -> Result<()> {
         let name = self.new_name(name)?;
         self.check_may_create(name.schema)?;
         self.check_type_name(&name)?;
+        if !self.is_private {
+            let (gateway, version) = (&self.session.node.gateway, self.catalog.version);
+            self.catalog.version = Box::pin(crate::store::reserve_type_numbers(gateway, version, 2)).await?;
+        }
         let (oid, _of_array) = (self.new_oid(), self.new_oid());
         self.catalog.put(UserType {
             oid,
@@ -26,7 +30,11 @@ impl Editor<'_> {
         Ok(())
     }
 
-    pub(super) fn create_composite(&mut self, name: &Name, fields: &[(String, TypeName)]) -> Result<()> {
+    pub(super) async fn create_composite(
+        &mut self,
+        name: &Name,
+        fields: &[(String, TypeName)],
+    ) -> Result<()> {
         lg_catalog::check_routines_are_active()?;
         let mut table = Table::new(0, self.new_name(name)?);
         for (field, ty) in fields {
@@ -40,7 +48,7 @@ impl Editor<'_> {
             self.plain_column(&mut table, field.clone(), self.column_type(ty)?)?;
         }
         let fields = table.columns.into_iter().map(|own| (own.name, own.ty));
-        self.create_type(name, Values::Composite(fields.collect()))
+        self.create_type(name, Values::Composite(fields.collect())).await
     }
 
     /// In PostgreSQL each table and view is a type too.

@@ -8,7 +8,8 @@ import os
 import sys
 
 import asyncpg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 FIRST_TRY = "CREATE TABLE ports (code text PRIMARY KEY); CREATE TYPE status AS ENUM ('new', 'paid')"
 SECOND_TRY = "CREATE SEQUENCE numbers; CREATE TYPE flag AS ENUM ('cold', 'fragile')"
@@ -29,6 +30,6 @@ async def flags(url):
         return repr(error)
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16", nodes=6) as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     got = asyncio.run(flags(c.url(1)))
 sys.exit(verdict(["cold"], repr(got), got == ["cold"]))
