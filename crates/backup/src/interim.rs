@@ -23,6 +23,7 @@ pub async fn objects(client: &mut Client) -> Result<Objects> {
         UNION ALL SELECT 2, oid, 'extension ' || quote_ident(extname) FROM pg_catalog.pg_extension
         UNION ALL SELECT 3, oid, 'relation ' || quote_ident(relname) FROM pg_catalog.pg_class
         UNION ALL SELECT 4, oid, 'type ' || quote_ident(typname) FROM pg_catalog.pg_type
+            WHERE typrelid <> oid AND typelem NOT IN (SELECT oid FROM pg_catalog.pg_class)
         UNION ALL SELECT 5, attrelid, 'column ' || quote_ident(attname) FROM pg_catalog.pg_attribute
         UNION ALL SELECT 6, oid, 'constraint ' || quote_ident(conname) FROM pg_catalog.pg_constraint
         UNION ALL SELECT 7, attrelid, 'default of ' || quote_ident(attname) FROM pg_catalog.pg_attribute WHERE atthasdef

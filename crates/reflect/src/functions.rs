@@ -100,6 +100,10 @@ static FUNCTIONS: &[(&str, &str, Type, Code)] = &[
     ("pg_tablespace_location", "oid", Type::Text, |_| Ok("".into())),
     ("pg_table_is_visible", "oid", Type::Bool, |c| Ok((!c.is_hidden(c.oid())).into())),
     ("pg_type_is_visible", "oid", Type::Bool, |c| {
+        let relation = c.oid().checked_sub(routines::ARRAY_OF_ROWS).unwrap_or(c.oid());
+        if c.catalog.row_type(relation).is_some() {
+            return Ok((!c.is_hidden(relation)).into());
+        }
         let own =
             c.catalog.type_numbered(c.oid()).or_else(|| c.catalog.type_numbered(c.oid().wrapping_sub(1)));
         Ok(own.is_none_or(|own| c.catalog.is_visible(Space::Types, &own.name)).into())
@@ -338,13 +342,7 @@ impl Call<'_> {
 
     fn by_name(&self, kind: &str) -> Option<Value> {
         let oid = match kind {
-            "regtype" => {
-                let written = lg_syntax::type_name(self.text(0)).ok()?;
-                match written.name.user_type(self.catalog) {
-                    Some(own) => own.oid + Oid::from(written.array),
-                    None => lg_bind::data_type(&written).ok()?.oid(),
-                }
-            }
+            "regtype" => routines::type_named(self.catalog, self.text(0))?,
             "regclass" => self.relation_named(self.text(0))?,
             "regproc" | "regprocedure" if let Some(own) = routines::named_in(self.catalog, self.text(0)) => {
                 own.oid

@@ -43,7 +43,7 @@ pub static TABLES: &[Table] = &[
     table(
         "pg_class",
         "oid oid, relname name, relowner oid, relkind char, relam oid, relnatts int2, relchecks int2, relhasindex bool, \
-         relacl text[], relnamespace oid, relhasrules bool, reloptions text[], relhastriggers bool, relpersistence char, relispopulated bool, reltype oid=0, reloftype oid=0, relfilenode oid=0, reltablespace oid=0, \
+         relacl text[], relnamespace oid, relhasrules bool, reloptions text[], relhastriggers bool, relpersistence char, relispopulated bool, reltype oid, reloftype oid=0, relfilenode oid=0, reltablespace oid=0, \
          relpages int4=0, reltuples float4=-1, reltoastrelid oid=0, relisshared bool=f, \
          relhassubclass bool=f, relrowsecurity bool=f, \
          relforcerowsecurity bool=f, relreplident char=d, relispartition bool=f, \
@@ -586,7 +586,9 @@ fn classes(catalog: &Catalog) -> Rows {
             // psql looks for foreign keys only then.
             matches!(relation.kind, Kind::Table(own) if !own.triggers.is_empty() || !own.foreign_keys.is_empty() || catalog.is_referenced(own)),
             if catalog.is_temporary_schema(relation.schema) { "t" } else { "p" },
-            !matches!(relation.kind, Kind::Table(own) if own.materialized.as_ref().is_some_and(|own| !own.is_populated))
+            !matches!(relation.kind, Kind::Table(own) if own.materialized.as_ref().is_some_and(|own| !own.is_populated)),
+            // A row type has its relation's number.
+            if matches!(relation.kind, Kind::Table(_) | Kind::View(_)) { relation.oid } else { 0 }
         ]
     };
     all_relations(catalog).map(describe).collect()
@@ -629,6 +631,7 @@ fn types(catalog: &Catalog) -> Rows {
             ]);
         }
     }
+    rows.extend(crate::routines::pseudo_types(first_role(catalog).oid));
     rows.extend(user_types::types(catalog));
     rows
 }

@@ -7,6 +7,7 @@ use lg_value::{Type, Value, quote_identifier as quoted, quote_literal};
 
 use crate::defaults::respelt;
 use crate::objects::role_oid;
+use crate::pg_catalog::ARRAY_IN;
 use crate::schemas::{preset_clauses, preset_list};
 use crate::standard::{is_shown, named, type_names};
 use crate::{Rows, Script, acl, row};
@@ -14,7 +15,9 @@ use crate::{Rows, Script, acl, row};
 /// With PostgreSQL's numbers.
 const LANGUAGES: [(Oid, &str); 2] = [(14, "sql"), (13568, "plpgsql")];
 /// A row type has its relation's number, and its array one far above all others.
-const ARRAY_OF_ROWS: Oid = 0x5000_0000;
+pub const ARRAY_OF_ROWS: Oid = 0x5000_0000;
+const RECORD: Oid = 2249;
+const RECORD_ARRAY: Oid = 2287;
 
 pub fn languages(_: &Catalog) -> Rows {
     LANGUAGES.map(|(oid, name)| row![oid, name, 10, name != "sql", true, 0, 0, 0]).into()
@@ -33,6 +36,9 @@ fn type_oid(catalog: &Catalog, ty: &Declared) -> Oid {
 
 /// That of a type which only routines have.
 pub fn type_name(catalog: &Catalog, number: Oid) -> Option<String> {
+    if number == RECORD_ARRAY {
+        return Some("record[]".into());
+    }
     let of_rows = |oid, is_array| {
         catalog.row_type(oid).filter(|_| !catalog.hides(oid)).map(|_| Declared::Named { oid, is_array })
     };
@@ -41,6 +47,18 @@ pub fn type_name(catalog: &Catalog, number: Oid) -> Option<String> {
         .or_else(|| of_rows(number, false))
         .or_else(|| of_rows(number.checked_sub(ARRAY_OF_ROWS)?, true));
     Some(ty?.sql(catalog))
+}
+
+/// Their rows in `pg_type`.
+pub fn pseudo_types(owner: Oid) -> Rows {
+    let describe = |(ty, name, oid): (Declared, &str, Oid)| {
+        let size = if matches!(ty, Declared::Record | Declared::AnyArray) { -1 } else { 4 };
+        let array = if oid == RECORD { RECORD_ARRAY } else { 0 };
+        row![oid, name, size, "p", "P", 0, array, Value::reference(0, &format!("{name}_in")), 0, owner]
+    };
+    let input = Value::reference(ARRAY_IN.0, ARRAY_IN.1);
+    let array = row![RECORD_ARRAY, "_record", -1, "p", "P", RECORD, 0, input, 0, owner];
+    Declared::PSEUDO.into_iter().map(describe).chain([array]).collect()
 }
 
 /// The rows of `pg_proc`.
@@ -189,23 +207,28 @@ pub fn object(catalog: &Catalog, routine: &Routine) -> String {
     format!("ROUTINE {}", routine.signature(catalog))
 }
 
+/// The number of any type that a routine can have.
+pub fn type_named(catalog: &Catalog, text: &str) -> Option<Oid> {
+    let written = lg_syntax::type_name(text).ok()?;
+    let relation =
+        || catalog.oid(&written.name.relation(catalog).ok()?).filter(|&oid| catalog.row_type(oid).is_some());
+    let named = written.name.user_type(catalog).map(|own| own.oid).or_else(relation);
+    let pseudo = Declared::PSEUDO
+        .into_iter()
+        .find(|own| Some(own.1) == written.name.builtin() && !written.array)
+        .map(|own| own.0);
+    let void = (written.name.builtin() == Some("void") && !written.array).then_some(Type::Void);
+    let built_in = lg_bind::data_type(&written).ok().or(void).map(Declared::BuiltIn);
+    let named = named.map(|oid| Declared::Named { oid, is_array: written.array });
+    Some(type_oid(catalog, &built_in.or(pseudo).or(named)?))
+}
+
 /// What `'f(int)'::regprocedure` names, or else `'f'::regproc`.
 pub fn named_in<'a>(catalog: &'a Catalog, text: &str) -> Option<&'a Routine> {
     let (name, list) =
         text.split_once('(').map_or((text, None), |(name, rest)| (name, rest.trim_end().strip_suffix(')')));
     let name = lg_syntax::qualified_name(name).ok()?;
-    let oid_of = |written: &str| {
-        let written = lg_syntax::type_name(written).ok()?;
-        let relation = || catalog.oid(&written.name.relation(catalog).ok()?);
-        let named = written.name.user_type(catalog).map(|own| own.oid).or_else(relation);
-        let pseudo =
-            Declared::PSEUDO.into_iter().find(|own| Some(own.1) == written.name.builtin()).map(|own| own.0);
-        let built_in = lg_bind::data_type(&written).ok().map(Declared::BuiltIn);
-        Some(type_oid(
-            catalog,
-            &built_in.or(pseudo).or(named.map(|oid| Declared::Named { oid, is_array: written.array }))?,
-        ))
-    };
+    let oid_of = |written| type_named(catalog, written);
     let types =
         list.map(|list| Vec::from_iter(list.split(',').filter(|own| !own.trim().is_empty()).map(oid_of)));
     let takes = |own: &Routine| Vec::from_iter(own.inputs().map(|own| Some(type_oid(catalog, &own.ty))));

@@ -30,6 +30,13 @@ pub fn intercept(scope: &mut dyn Scope, expr: &ast::Expr) -> Result<Option<Expr>
             let args = args.chain([Ok(Expr::constant(&**field, Type::Text))]).collect::<Result<Vec<_>>>()?;
             function(scope.typer(), FIELD_OF_IDENTITY, &mut positional(args))
         }
+        ast::Expr::Subscripts(operand, subscripts)
+            if let (ast::Expr::Column(column), [ast::Subscript::Index(index)]) =
+                (&**operand, &subscripts[..])
+                && column.name == "proargtypes" =>
+        {
+            argument_type(scope, column, index)
+        }
         ast::Expr::Call(_) => expand_array(scope, expr, "unnest"),
         ast::Expr::Field(pair, field) => match field.as_str() {
             "n" => expand_array(scope, pair, "generate_subscripts"),
@@ -47,6 +54,20 @@ fn positional(values: impl IntoIterator<Item = Expr>) -> Vec<Argument> {
 fn reference(scope: &mut dyn Scope, operand: &ast::Expr, kind: &str) -> Result<Option<Expr>> {
     let operand = bind(scope, operand)?;
     function(scope.typer(), CAST, &mut positional([operand, Expr::constant(kind, Type::Text)]))
+}
+
+/// psql picks overloads by `proargtypes[n]`. That column is the text of a vector, which counts from 0.
+fn argument_type(scope: &mut dyn Scope, column: &ast::Name, index: &ast::Expr) -> Result<Option<Expr>> {
+    let vector = scope.column(column)?;
+    if vector.ty != Type::Text {
+        return Ok(None);
+    }
+    let (index, typer) = (bind(scope, index)?, scope.typer());
+    let items = typer.call("string_to_array", vec![vector, Expr::constant(" ", Type::Text)])?;
+    let index = typer.coerce(index, &Type::Int4, Coercion::Assignment)?;
+    let place = typer.call("+", vec![index, Expr::constant(1, Type::Int4)])?;
+    let item = typer.call("subscript", vec![items, place])?;
+    typer.coerce(item, &Type::Oid, Coercion::Explicit).map(Some)
 }
 
 /// JDBC lists a key's columns with `_pg_expandarray(indkey)`, a set of pairs: each item `x` and its place `n`.

@@ -1,11 +1,12 @@
 //! Users' types and extensions, as the catalogs list them and as a backup makes them again.
 
-use lg_catalog::{Available, Catalog, Check, Column, Domain, Entry, Oid, UserType, Values};
+use lg_catalog::{Available, Catalog, Check, Column, Domain, Entry, FullName, Oid, UserType, Values};
 use lg_value::{Type, Value, quote_identifier as quoted, quote_literal};
 
 use crate::defaults::respelt;
 use crate::objects::{Kind, Relation, role_oid, type_with_modifier};
 use crate::pg_catalog::{ARRAY_IN, collation};
+use crate::routines::ARRAY_OF_ROWS;
 use crate::script::{collate, column_type};
 use crate::{Rows, Script, row};
 
@@ -46,40 +47,8 @@ pub fn types(catalog: &Catalog) -> Rows {
     for own in catalog.user_types() {
         let (ty, owner) = (own.ty(), role_oid(catalog, &own.access.owner));
         let Some(Domain { value, .. }) = own.domain() else {
-            let (array, input) = (own.oid + 1, Value::reference(ARRAY_IN.0, ARRAY_IN.1));
-            let (size, kind, category, reads, relation) = match own.fields() {
-                Some(_) => (-1, "c", "C", "record_in", FIRST_COMPOSITE.wrapping_add(own.oid)),
-                None => (4, "e", "E", "enum_in", 0),
-            };
-            let parts = [
-                row![
-                    own.oid,
-                    &*own.name,
-                    size,
-                    kind,
-                    category,
-                    0,
-                    array,
-                    Value::reference(0, reads),
-                    0,
-                    owner
-                ],
-                row![own.name.schema, false, 0, -1, 0, Value::Null, Value::Null, true, ",", relation],
-            ];
-            rows.push(parts.concat());
-            rows.push(row![
-                array,
-                format!("_{}", own.name),
-                -1,
-                "b",
-                "A",
-                own.oid,
-                0,
-                input,
-                0,
-                owner,
-                own.name.schema
-            ]);
+            let relation = own.fields().map(|_| FIRST_COMPOSITE.wrapping_add(own.oid));
+            rows.extend(with_array([own.oid, own.oid + 1], &own.name, owner, relation));
             continue;
         };
         let ((base, modifier), input) = (declared_type(value), Value::reference(0, "domain_in"));
@@ -91,7 +60,28 @@ pub fn types(catalog: &Catalog) -> Rows {
         ];
         rows.push(parts.concat());
     }
+    let tables = catalog.tables().map(|own| (own.oid, &own.name, &own.access));
+    for (oid, name, access) in tables.chain(catalog.views().map(|own| (own.oid, &own.name, &own.access))) {
+        rows.extend(with_array(
+            [oid, oid + ARRAY_OF_ROWS],
+            name,
+            role_oid(catalog, &access.owner),
+            Some(oid),
+        ));
+    }
     rows
+}
+
+/// The rows of a type whose fields are those of `relation`, or else of an enum, and of its array.
+fn with_array([oid, array]: [Oid; 2], name: &FullName, owner: Oid, relation: Option<Oid>) -> [Vec<Value>; 2] {
+    let (size, kind, category, input) =
+        if relation.is_some() { (-1, "c", "C", "record_in") } else { (4, "e", "E", "enum_in") };
+    let parts = [
+        row![oid, &**name, size, kind, category, 0, array, Value::reference(0, input), 0, owner],
+        row![name.schema, false, 0, -1, 0, Value::Null, Value::Null, true, ",", relation.unwrap_or(0)],
+    ];
+    let input = Value::reference(ARRAY_IN.0, ARRAY_IN.1);
+    [parts.concat(), row![array, format!("_{name}"), -1, "b", "A", oid, 0, input, 0, owner, name.schema]]
 }
 
 pub fn category(ty: &Type) -> &'static str {
