@@ -14,6 +14,7 @@ public class Jdbc {
                     + " at timestamptz, day date); CREATE INDEX jdbc_by_code ON jdbc_rows (code, day)");
             statements(db);
             metadata(db.getMetaData());
+            routines(db);
             leases(db);
         }
         System.out.println("ok");
@@ -69,6 +70,20 @@ public class Jdbc {
         expect(List.of("id", "code", "day"), column(meta.getIndexInfo(null, null, table, false, false), "COLUMN_NAME"));
         expect(List.of(), column(meta.getImportedKeys(null, null, table), "FK_NAME"));
         expect(true, column(meta.getSchemas(), "TABLE_SCHEM").contains("public"));
+    }
+
+    static void routines(Connection db) throws SQLException {
+        db.createStatement().execute(
+            "CREATE PROCEDURE jdbc_next(x int, OUT total int) LANGUAGE plpgsql AS 'BEGIN total := x + 1; END'");
+        CallableStatement call = db.prepareCall("call jdbc_next(?, ?)");
+        call.registerOutParameter(2, Types.INTEGER);
+        for (int n = 1; n <= 9; n++) {
+            call.setInt(1, n);
+            call.execute();
+            expect(n + 1, call.getInt(2));
+        }
+        expect(List.of("x", "total"),
+            column(db.getMetaData().getProcedureColumns(null, "public", "jdbc_next", null), "COLUMN_NAME"));
     }
 
     static void leases(Connection db) throws SQLException {

@@ -647,7 +647,7 @@ impl Session {
                 return Ok(Statement::new(self, text, params, columns, Kind::Utility(utility)));
             }
         };
-        syntax::drop_void_arguments(&mut data, declared);
+        let declared = &syntax::without_void(&mut data, declared, matches!(purpose, Purpose::Call));
         self.transaction.has_query = true;
         let (system, held_before) = (Viewer::with(self, catalog), lg_memory::held());
         let declared = Vec::from_iter(declared.iter().map(|ty| catalog.refreshed(ty)));

@@ -25,10 +25,12 @@ pub fn relation_in_text<'a>(catalog: &'a Catalog, search: &Search, text: &str) -
 }
 
 /// JDBC sends `{? = call f(?)}` as `f($1, $2)`, where `$1` is `void` and stands for the result. PostgreSQL drops it too.
-pub fn drop_void_arguments(statement: &mut ast::Data, declared: &[Type]) {
-    if declared.contains(&Type::Void) {
+/// A procedure's outputs do count as arguments, so in a `CALL` it stays, without a type. Returns the parameters' types.
+pub fn without_void(statement: &mut ast::Data, declared: &[Type], is_call: bool) -> Vec<Type> {
+    if declared.contains(&Type::Void) && !is_call {
         statement.walk_mut(&mut VoidArguments(declared));
     }
+    declared.iter().map(|ty| if is_call && *ty == Type::Void { Type::Unknown } else { ty.clone() }).collect()
 }
 
 struct VoidArguments<'a>(&'a [Type]);
