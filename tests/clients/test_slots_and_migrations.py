@@ -49,6 +49,11 @@ MIGRATIONS = [
         f"{INSERT}; ALTER TABLE t DROP v, ADD v int DEFAULT 7; UPDATE t SET n = 5 WHERE id = 1",
         ["U t id=1 n=5 v=7", "I t id=2 v=b n=0"],
     ),
+    (
+        EVERYTHING,
+        "UPDATE t SET n = 1; ALTER TABLE t DROP v; DELETE FROM t; INSERT INTO t VALUES (1, 2)",
+        ["U t id=1 n=2"],
+    ),
     (EVERYTHING, f"UPDATE t SET n = 1; ALTER TABLE t ADD w int; ALTER TABLE t DROP w; {INSERT}", AS_POSTGRESQL),
     (
         EVERYTHING,

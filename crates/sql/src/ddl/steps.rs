@@ -140,6 +140,20 @@ impl Steps<'_> {
         self.all.iter().any(|own| matches!(own, Action::Withdraw))
     }
 
+    /// Whether `table` has lost a column since one of the transaction's writes.
+    pub fn drop_column_of(&self, table: &Table) -> bool {
+        let has_more = |shape: &Shape| {
+            shape
+                .columns
+                .iter()
+                .zip(&table.columns)
+                .any(|(then, now)| !then.hidden && now.hidden && !now.is_row_id())
+        };
+        self.all.iter().any(
+            |own| matches!(own, Action::Reshape(shape, _) if shape.storage == table.id && has_more(shape)),
+        )
+    }
+
     /// Whether the transaction has written to the table, or has truncated it.
     pub fn change_rows(&self) -> bool {
         let moved = self.moves().flat_map(|(_, both)| both);

@@ -60,10 +60,12 @@ impl Executor<'_> {
     /// Whether some publication would get wrong a deletion and an insert of one key that come as an update.
     fn tells_refills(&self, table: &Table) -> bool {
         let writes = [Operation::Insert, Operation::Update, Operation::Delete];
+        let draft = self.session.transaction.draft.as_ref();
         !table.publications.is_empty()
             && self.session.node.host.active_version() >= Remark::REFILLS_SINCE
-            && (self.session.catalog().publications_of(table))
+            && ((self.session.catalog().publications_of(table))
                 .any(|(own, _)| !writes.iter().all(|write| own.operations.contains(write)))
+                || draft.is_some_and(|own| own.steps_of(table.oid, &self.session.txn).drop_column_of(table)))
     }
 
     pub(super) fn note_inserts<'a>(
