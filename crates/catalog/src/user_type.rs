@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use lg_types::{Error, SqlState, error};
 use lg_value::{Enum, Fields, Labels, Type};
 use serde::{Deserialize, Serialize};
 
@@ -94,6 +95,30 @@ impl UserType {
 }
 
 impl Domain {
+    /// For a value that breaks a check of the domain `name`, or else its `NOT NULL`.
+    pub fn violation(name: &str, check: Option<&str>) -> Error {
+        match check {
+            Some(check) => {
+                error!(CHECK_VIOLATION, "value for domain {name} violates check constraint \"{check}\"")
+            }
+            None => error!(NOT_NULL_VIOLATION, "domain {name} does not allow null values"),
+        }
+    }
+
+    /// The reverse of [`Domain::violation`]. Any node may raise that, and only its message travels.
+    pub fn broken_in(Error { state, message, .. }: &Error) -> Option<(&str, Option<&str>)> {
+        if *state == SqlState::NOT_NULL_VIOLATION {
+            return Some((
+                message.strip_prefix("domain ")?.strip_suffix(" does not allow null values")?,
+                None,
+            ));
+        }
+        let both =
+            message.strip_prefix("value for domain ").filter(|_| *state == SqlState::CHECK_VIOLATION)?;
+        let (name, check) = both.strip_suffix('"')?.split_once(" violates check constraint \"")?;
+        Some((name, Some(check)))
+    }
+
     /// What its checks are about: a table whose one column is `VALUE`.
     pub fn as_table(&self) -> Table {
         // As in PostgreSQL, the domain's own collation does not hold in its checks.

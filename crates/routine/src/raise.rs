@@ -1,5 +1,6 @@
 //! `RAISE`, `ASSERT`, and what `GET STACKED DIAGNOSTICS` reads of an error.
 
+use lg_catalog::Domain;
 use lg_types::{Broken, Error, Result, SqlState, error};
 
 use crate::Level;
@@ -101,6 +102,7 @@ pub fn item_of(error: &Error, item: Item) -> &str {
         (Item::Table, Some(broken)) => &broken.table,
         (Item::Column, Some(broken)) => &broken.column,
         (Item::Constraint, Some(broken)) => &broken.name,
+        (Item::Constraint, None) if let Some((_, Some(check))) = Domain::broken_in(error) => check,
         _ => "",
     }
 }

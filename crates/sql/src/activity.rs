@@ -83,11 +83,31 @@ pub struct Doing {
     pub transaction_started: Option<i64>,
     pub active: bool,
     pub failed: bool,
+    pub has_written: bool,
+    /// From `pg_current_xact_id`.
+    pub transaction_id: Option<i64>,
 }
 
 impl Doing {
     pub fn is_busy(&self) -> bool {
         self.active || self.transaction_started.is_some()
+    }
+
+    /// For a transaction that writes. Few have an id, so the others show the time at which they began.
+    pub fn backend_xid(&self) -> Option<i64> {
+        // A write that its row's owner computes leaves no trace here but its text.
+        let is_verb = |word: &str| {
+            ["insert", "update", "delete", "merge"].iter().any(|verb| word.eq_ignore_ascii_case(verb))
+        };
+        let words = || {
+            self.statement
+                .split(|own: char| !own.is_alphanumeric() && own != '_')
+                .filter(|own| !own.is_empty())
+        };
+        let is_query = words().next().is_some_and(|first| first.eq_ignore_ascii_case("select"));
+        let is_writing = self.active && !is_query && words().any(is_verb);
+        let number = self.transaction_id.or(self.transaction_started).or(self.statement_started);
+        number.filter(|_| self.has_written || is_writing)
     }
 }
 

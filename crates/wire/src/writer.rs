@@ -198,11 +198,11 @@ impl Writer {
     }
 
     pub fn report(&mut self, severity: Severity, error: &Error) {
-        self.report_in(None, severity, error)
+        self.report_with(&[], severity, error)
     }
 
-    /// `schema` is that of the table whose constraint was broken.
-    pub fn report_in(&mut self, schema: Option<&str>, severity: Severity, error: &Error) {
+    /// `more` are fields that the error itself lacks, each after its code.
+    pub fn report_with(&mut self, more: &[(u8, String)], severity: Severity, error: &Error) {
         let (tag, word) = match severity {
             Severity::Notice => (b'N', "NOTICE"),
             Severity::Warning => (b'N', "WARNING"),
@@ -224,7 +224,7 @@ impl Writer {
         let names =
             error.broken.iter().flat_map(|own| [(b't', &*own.table), (b'c', &own.column), (b'n', &own.name)]);
         let names = names.filter(|(_, name)| !name.is_empty());
-        let names = schema.map(|name| (b's', name)).into_iter().chain(names);
+        let names = more.iter().map(|(code, text)| (*code, text.as_str())).chain(names);
         framed(self.buffer(), tag, |out| {
             for (code, text) in fields.into_iter().chain(optional).chain(names) {
                 out.push(code);

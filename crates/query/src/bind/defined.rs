@@ -1,12 +1,12 @@
 //! What users have defined for expressions: types, and extensions' functions.
 
 use lg_bind::Argument;
-use lg_catalog::{Available, Column, Oid, SCHEMA, Table};
+use lg_catalog::{Available, Column, Domain, Oid, SCHEMA, Table};
 use lg_syntax::ast;
 use lg_types::{Error, Result, error};
-use lg_value::{Comparison, Expr, Kind, Type, missing, quote_identifier};
+use lg_value::{Comparison, Expr, Kind, Type, Value, missing, quote_identifier};
 
-use super::{Binder, refuse};
+use super::{Binder, find_field, find_unqualified, refuse};
 use crate::Effect;
 use crate::plan::expr;
 
@@ -26,10 +26,7 @@ impl Binder<'_> {
             let (name, table) = (domains[0].0.sql(catalog), domain.as_table());
             if domain.value.not_null {
                 let is_null = Expr::new(Kind::IsNull, Type::Bool, vec![value.copy()?]);
-                rules.push((
-                    is_null.negated_if(true),
-                    error!(NOT_NULL_VIOLATION, "domain {name} does not allow null values"),
-                ));
+                rules.push((is_null.negated_if(true), Domain::violation(&name, None)));
             }
             for check in &domain.checks {
                 let (mut condition, value) = (
@@ -43,11 +40,7 @@ impl Binder<'_> {
                         part.clone_from(&value);
                     }
                 });
-                let check = &check.name;
-                rules.push((
-                    condition,
-                    error!(CHECK_VIOLATION, "value for domain {name} violates check constraint \"{check}\""),
-                ));
+                rules.push((condition, Domain::violation(&name, Some(&check.name))));
             }
         }
         rules.into_iter().map(|(condition, error)| self.true_or(condition, error)).collect()
@@ -64,6 +57,38 @@ impl Binder<'_> {
             _ => {}
         }
         Ok(())
+    }
+
+    /// `pg_typeof` of a table's column or of a cast, if that has a domain. No bound value says so.
+    pub(super) fn typeof_domain(&mut self, call: &ast::Call) -> Result<Option<Expr>> {
+        let (Some("pg_typeof"), [ast::Argument { name: None, value }]) =
+            (call.name.builtin(), &call.args[..])
+        else {
+            return Ok(None);
+        };
+        let catalog = self.catalog;
+        let ty = match value {
+            _ if *call != ast::Call::new(call.name.clone(), [value.clone()]) => None,
+            // What is stored keeps its values.
+            _ if self.routines.are_stored => None,
+            ast::Expr::Cast(_, to) => to.name.user_type(catalog).map(|own| own.oid),
+            ast::Expr::Column(name) => self.declared_domain(name),
+            _ => None,
+        };
+        let Some((domain, _)) = catalog.domains(ty).next() else { return Ok(None) };
+        self.system.note_definition();
+        let name = Expr::constant(Value::reference(domain.oid, &domain.sql(catalog)), Type::Regtype);
+        Ok(Some(expr::after(vec![lg_bind::bind(self, value)?], name)))
+    }
+
+    /// That of the table's column which `name` itself refers to.
+    fn declared_domain(&self, ast::Name { qualifier, name, .. }: &ast::Name) -> Option<Oid> {
+        let field = match qualifier.last() {
+            Some(table) => find_field(self.table_fields(table).ok()?, name).ok()?,
+            None => self.levels.iter().rev().find_map(|level| find_unqualified(&level.fields, name).ok()?),
+        };
+        let (table, position) = field?.stored?;
+        self.catalog.entry(table)?.table()?.columns.get(position)?.domain
     }
 
     /// A parameter's first use gives it its type, which may be a domain.

@@ -492,6 +492,11 @@ impl Scope for Binder<'_> {
         {
             return Ok(Some(bound));
         }
+        if let ast::Expr::Call(call) = expr
+            && let Some(bound) = self.typeof_domain(call)?
+        {
+            return Ok(Some(bound));
+        }
         self.system.intercept(self, expr)
     }
 

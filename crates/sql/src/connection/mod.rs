@@ -340,10 +340,7 @@ impl Connection {
         if let Some(statement) = self.unfinished.take() {
             self.note_unfinished(&statement.text);
         }
-        let schema = error
-            .broken
-            .as_ref()
-            .and_then(|own| self.session.searched_catalog().only_schema_with(&own.table));
+        let fields = self.catalog_fields(&error).unwrap_or_default();
         lg_types::warrant::discard();
         self.session.txn.statement_failed().await;
         self.session.fail().await;
@@ -351,8 +348,20 @@ impl Connection {
             error = Box::pin(self.session.remove_unfinished_slot()).await.err().unwrap_or(error);
         }
         self.send_notices();
-        self.writer.report_in(schema.as_deref(), Severity::Error, &error);
+        self.writer.report_with(&fields, Severity::Error, &error);
         if self.skipping { self.flush().await } else { Ok(()) }
+    }
+
+    /// The schema of the table whose constraint was broken, or else the schema and names of a domain and its check.
+    fn catalog_fields(&self, error: &Error) -> Option<Vec<(u8, String)>> {
+        if let Some(broken) = &error.broken {
+            return Some(vec![(b's', self.session.searched_catalog().only_schema_with(&broken.table)?)]);
+        }
+        let (domain, check) = lg_catalog::Domain::broken_in(error)?;
+        let (written, catalog) = (lg_syntax::qualified_name(domain).ok()?, self.session.searched_catalog());
+        let schema = written.user_type(&catalog).map(|own| catalog.schema_name(own.name.schema));
+        let fields = [(b's', schema), (b'd', Some(&*written.name)), (b'n', check)];
+        Some(fields.into_iter().filter_map(|(code, text)| Some((code, text?.into()))).collect())
     }
 
     fn send_notices(&mut self) {
@@ -401,6 +410,8 @@ impl Connection {
             (doing.active, doing.failed) = (false, transaction.block == Block::Failed);
             doing.statement_ended = Some(self.timing.ended).filter(|&at| at > 0);
             doing.transaction_started = transaction.started.then_some(transaction.now);
+            doing.has_written = transaction.has_written();
+            doing.transaction_id = transaction.id;
         }
         self.writer.ready(transaction.status());
         self.session.sequences.end_request();

@@ -406,6 +406,9 @@ impl Executor<'_> {
         self.attempt.wrote = true;
         // It has met any `LOCK TABLE` by now, and a new owner of an index must not make it fail.
         self.session.txn.rely_since(None);
+        if self.session.transaction.rows_written == 0 {
+            self.session.activity.doing().has_written = true;
+        }
         self.session.transaction.rows_written += rows;
     }
 

@@ -107,6 +107,11 @@ impl Transaction {
         self.draft.as_ref().map(|draft| &draft.current).or(self.pinned.as_ref().map(|(pinned, _)| pinned))
     }
 
+    /// PostgreSQL would have given it an id by now.
+    pub fn has_written(&self) -> bool {
+        self.block != Block::Failed && (self.rows_written > 0 || self.draft.is_some() || self.id.is_some())
+    }
+
     /// No other transaction can change a definition meanwhile.
     pub fn holds_catalog(&self) -> bool {
         self.draft.as_ref().is_some_and(Draft::holds_catalog)

@@ -169,7 +169,7 @@ impl Gather {
                     time(doing.statement_started.max(doing.statement_ended)),
                     Value::Null,
                     Value::Null,
-                    Value::Null,
+                    doing.backend_xid().map_or(Value::Null, Value::Int),
                     Value::Null,
                 ]
             })),

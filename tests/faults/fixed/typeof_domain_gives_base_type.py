@@ -4,12 +4,13 @@ import os
 import sys
 
 import psycopg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 CONTROL = bool(os.environ.get("CONTROL"))
 TYPE = "text" if CONTROL else "email"
 
-with cluster("--memory-mib 256 --row-cache-mib 16") as c, psycopg.connect(c.url(1), autocommit=True) as db:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c, psycopg.connect(c.url(1), autocommit=True) as db:
     db.execute(f"""CREATE DOMAIN email AS text CHECK (VALUE LIKE '%@%');
         CREATE TABLE users (address {TYPE});
         INSERT INTO users VALUES ('a@b')""")

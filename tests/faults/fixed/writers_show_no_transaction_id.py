@@ -8,7 +8,8 @@ import os
 import sys
 
 import psycopg
-from lib import cluster, verdict
+from lib import verdict
+from shared import shared_cluster
 
 WRITING = "state = 'idle in transaction'" if os.environ.get("CONTROL") else "backend_xid IS NOT NULL"
 sent = []
@@ -23,7 +24,7 @@ def poll():
         )
 
 
-with cluster("--memory-mib 256 --row-cache-mib 16", nodes=6) as c:
+with shared_cluster("--memory-mib 256 --row-cache-mib 16", 6) as c:
     reader, slow = psycopg.connect(c.url(1), autocommit=True), psycopg.connect(c.url(2))
     reader.execute("CREATE TABLE outbox (id int PRIMARY KEY)")
     slow.execute("INSERT INTO outbox VALUES (1)")
