@@ -8,7 +8,7 @@ connections, the old code did 27,000 with a renewal p99 of 2.7 s and no refusal.
 machine shows the same: at twice the peak, updates took 2.9 s at the median and renewals 1.0 s at p99.
 
 The goals, at two and five times the peak: 90% of it kept, admitted updates and renewals under 200 ms at p99, prompt refusals, no lease lost.
-**The speed and the leases are kept on 50 machines. The p99s are not, and most of the excess is not refused.**
+**The speed and the leases are kept on 50 machines. The p99s are not, and most of the excess is not refused.** [past-the-peak.md](past-the-peak.md) has the next step.
 
 ## What to measure
 

@@ -41,8 +41,35 @@ and neither served the 3,000 updates a second that were offered.
 
 That rate is too low for cuts ahead of the keys, so these runs do not show the merges.
 
+## One line, and turns that do not lapse
+
+On 50 machines under faults, joins came to take over 30 s. Each lapse then slowed the rest, 11 ran at once, and ten finished in 330 s. A new keeper forgot those that ran, a waiter gave up on its keeper after 5 s, and 32 roles ran 32 joins.
+
+| Option | Why, or why not |
+|---|---|
+| Keep a turn while rows advance | Argued: an endless query's rows advance too |
+| One more whenever the line has stood for 30 s | Calculated: joins of 90 s each would be about 30 before the first ended |
+| A turn lapses once a later one has overtaken it | Argued: beside a stream of quick joins, every long one lapses |
+| **One more once the youngest has run for 30 s, and twice that for each further one** | It needs only each turn's age, which a new keeper can be told. Beside old, endless queries the next starts as soon as the last has ended |
+
+The cluster runs four and a role two, so that one role never shuts out another. A lone join left 50 machines 70% idle, so two for all would be too few. Roles are served in rotation.
+A waiter does without only after 30 s in which a keeper that is up has not answered.
+
+Eight machines with capped links joined two series of 20 million. The host's load was 130 to 270, so only runs that were side by side compare.
+
+| | Joins finished | Running at once |
+|---|--:|--:|
+| 4 Mbit/s, 400 s, side by side: one analyst | 13 | 1 |
+| 32 of one role | 20 | 2 to 4 |
+| 32 of 32 roles | 22 | 4 or 5 |
+| 6 Mbit/s, 300 s, side by side: 32 roles, before | 5, the first after 264 s | 32 |
+| One role, after | 12 | 2 or 3 |
+| Side by side on a quieter host: one role, before | 23 | 2 to 5 |
+| 32 roles, after | 25 | 4 to 6 |
+
+Joins there were too quick for one role's lapses to feed on themselves. On the paused clock of `places/turns/tests.rs`, joins of a minute each stay at four for one role, and seven for 32.
+
 ## What is left
 
-- Each role has its own line, so 32 roles still run 32 joins.
 - Above READ COMMITTED, and in a write or a function, a queued query keeps its snapshot. Any snapshot that lives for minutes still holds up the merges of tablets that are written meanwhile.
-- Shuffles that each take over 30 s start faster than they end, until memory makes them queue.
+- Shuffles that each take over 4 minutes start faster than they end, until memory makes them queue. Behind many roles' endless ones, the line moves by only one in 4 minutes.

@@ -65,6 +65,8 @@ pub struct Line {
     has_rounds: AtomicBool,
     /// A request took long, so the next one sends a probe, however few there are.
     is_suspect: AtomicBool,
+    /// Since the last probe was answered or given up.
+    has_answers: AtomicBool,
     size: Size,
     common: Arc<Common>,
     state: Mutex<State>,
@@ -79,8 +81,6 @@ struct State {
     probes: Vec<Probe>,
     starts: u64,
     last_round: Instant,
-    /// Since the last probe was answered or given up.
-    has_answers: bool,
 }
 
 impl State {
@@ -132,14 +132,14 @@ pub struct Place {
 impl Line {
     pub fn new(size: Size, common: Arc<Common>) -> Arc<Line> {
         let (window, last_round) = (Window::new(size.usual.into()), Instant::now());
-        let (waiters, flow, probes, has_waiters, has_rounds, is_suspect) = Default::default();
-        let state =
-            Mutex::new(State { waiters, window, flow, probes, last_round, starts: 0, has_answers: false });
+        let (waiters, flow, probes, has_waiters, has_rounds, is_suspect, has_answers) = Default::default();
+        let state = Mutex::new(State { waiters, window, flow, probes, last_round, starts: 0 });
         Arc::new(Line {
             places: Places::new(size.usual),
             has_waiters,
             has_rounds,
             is_suspect,
+            has_answers,
             size,
             common,
             state,
@@ -211,7 +211,7 @@ impl Line {
     }
 
     fn call_waiters(&self, state: &mut State) {
-        let (now, may_refuse) = (Instant::now(), state.has_answers && state.flow.is_steady());
+        let (now, may_refuse) = (Instant::now(), self.has_answers.load(Relaxed) && state.flow.is_steady());
         let refuse = |since| may_refuse.then(|| self.common.refusals.lock().refuse(since, now)).flatten();
         while let Some(first) = state.waiters.front() {
             let verdict = if first.verdict.is_closed() {
@@ -245,7 +245,7 @@ impl Line {
             let began = Instant::now();
             let length = self.resize(self.probe().await);
             sleep_until(began + length).await;
-            if !self.end_round() {
+            if !self.end_round(began) {
                 return;
             }
         }
@@ -281,18 +281,19 @@ impl Line {
         let state = &mut *self.state.lock();
         let is_full = !state.waiters.is_empty();
         // An owner that answers nothing at all is away, which says nothing of its load.
-        let is_slow = std::mem::take(&mut state.has_answers);
+        let is_slow = self.has_answers.swap(false, Relaxed);
         let probe = probe.or(is_slow.then_some(UNANSWERED));
         if probe.is_none() {
             state.flow = Flow::default();
         }
         if let Some(probe) = probe {
             let wanted = 4.0 * f64::from(self.places.taken() + 1) + state.waiters.len() as f64;
+            let is_strict = self.common.refusals.lock().is_strict(Instant::now());
             let mut base = self.common.base.lock();
             if !self.size.is_for_all {
                 state.window.base = state.window.base.max(*base);
             }
-            state.window.observe(probe, wanted, is_full);
+            state.window.observe(probe, wanted, is_full, is_strict);
             if self.size.is_for_all {
                 *base = state.window.base;
             }
@@ -305,14 +306,16 @@ impl Line {
 
     /// Requests that a probe has overtaken wait for something else than the queue, and lose their places.
     /// Returns whether there is still a line.
-    fn end_round(&self) -> bool {
+    fn end_round(&self, began: Instant) -> bool {
         let (state, now) = (&mut *self.state.lock(), Instant::now());
         self.places.end_round();
         let oldest = state.waiters.front().map(|first| first.since);
-        // Until the delay is near its target, it may yet prove to be no queue.
-        let overdue = oldest.filter(|_| state.flow.is_steady() && !state.window.is_far);
+        // Until the delay is near its target, it may yet prove to be no queue. But an ill owner's never settles there.
+        let is_queue = |since| !state.window.is_far || now - since > UNANSWERED;
+        let overdue = oldest.filter(|&since| state.flow.is_steady() && is_queue(since));
         let Common { crowd, admitted, refusals, .. } = &*self.common;
-        refusals.lock().end_round(overdue, crowd.load(Relaxed), admitted.load(Relaxed), now);
+        refusals.lock().is_gateway_full |= self.size.is_for_all && oldest.is_some();
+        refusals.lock().end_round(overdue, crowd.load(Relaxed), admitted.load(Relaxed), [began, now]);
         state.flow.fade();
         state.last_round = now;
         self.has_rounds.store(oldest.is_some(), Relaxed);
@@ -333,10 +336,14 @@ impl Place {
 impl Drop for Place {
     fn drop(&mut self) {
         self.line.places.give_back(self.round);
-        if self.line.has_waiters.load(SeqCst) {
+        let has_waiters = self.line.has_waiters.load(SeqCst);
+        // An owner whose queue outlasts its probes may have no waiters, as places lapse. It must not pass for one that is away.
+        if has_waiters || !self.line.size.is_for_all {
+            self.line.has_answers.store(true, Relaxed);
+        }
+        if has_waiters {
             let state = &mut self.line.state.lock();
             state.flow.answered += 1.0;
-            state.has_answers = true;
             self.line.call_waiters(state);
         }
     }

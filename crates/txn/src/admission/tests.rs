@@ -1,5 +1,6 @@
 //! Gateways in front of a model cluster, on a paused clock.
 
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -21,11 +22,16 @@ fn ms(millis: u64) -> Duration {
 struct Queue {
     each: Duration,
     free_at: Mutex<Instant>,
+    trips: AtomicU64,
 }
 
 impl Queue {
     fn serving(a_second: u32) -> Arc<Queue> {
-        Arc::new(Queue { each: Duration::from_secs(1) / a_second, free_at: Instant::now().into() })
+        Arc::new(Queue {
+            each: Duration::from_secs(1) / a_second,
+            free_at: Instant::now().into(),
+            trips: 0.into(),
+        })
     }
 
     /// Nothing is answered for this long.
@@ -33,13 +39,15 @@ impl Queue {
         *self.free_at.lock() = Instant::now() + time;
     }
 
-    async fn pass(&self) {
+    /// Returns how many have passed before.
+    async fn pass(&self) -> u64 {
         let done = {
             let mut free_at = self.free_at.lock();
             *free_at = (*free_at).max(Instant::now()) + self.each;
             *free_at
         };
         sleep_until(done).await;
+        self.trips.fetch_add(1, Relaxed)
     }
 }
 
@@ -50,8 +58,11 @@ struct Clients {
     nodes: usize,
     owners: std::ops::Range<u16>,
     queue: Arc<Queue>,
-    /// Probes meet this too.
+    /// Owner 0's, in place of that.
+    ill_queue: Option<Arc<Queue>>,
+    /// Probes meet these too. Nearly all trips take the jitter, whatever the load.
     distance: Duration,
+    jitter: Duration,
     /// A wait for a key or a disk, which probes do not meet.
     blocked: Duration,
 }
@@ -68,10 +79,10 @@ impl Request for Asking<'_> {
     }
 
     fn probe(&self) -> Probe {
-        let clients = Arc::new(self.0.clone());
+        let (clients, owner) = (Arc::new(self.0.clone()), self.1);
         let send = move || -> BoxFuture<'static, ()> {
             let clients = clients.clone();
-            Box::pin(async move { clients.travel().await })
+            Box::pin(async move { clients.travel(owner).await })
         };
         Probe { owner: self.1, send: Box::new(send) }
     }
@@ -101,12 +112,13 @@ fn p99(mut times: Vec<Duration>) -> Duration {
 impl Clients {
     fn new(count: usize, a_second: u32) -> Clients {
         let queue = Queue::serving(a_second);
-        Clients { count, nodes: 8, owners: 0..8, queue, distance: ms(1), blocked: Duration::ZERO }
+        let (ill_queue, jitter, blocked) = Default::default();
+        Clients { count, nodes: 8, owners: 0..8, queue, ill_queue, distance: ms(1), jitter, blocked }
     }
 
-    async fn travel(&self) {
-        self.queue.pass().await;
-        sleep(self.distance).await;
+    async fn travel(&self, owner: NodeId) {
+        let trips = self.ill_queue.as_ref().filter(|_| owner.0 == 0).unwrap_or(&self.queue).pass().await;
+        sleep(self.distance + self.jitter * u32::from(!trips.is_multiple_of(64))).await;
     }
 
     async fn run(&self, gateways: &[Arc<Admission>]) -> Seen {
@@ -116,12 +128,14 @@ impl Clients {
             tokio::spawn(async move {
                 let (mut rng, mut ends) = (fastrand::Rng::with_seed(number as u64), Vec::new());
                 while let (asked, true) = (Instant::now(), since.elapsed() < MEASURED) {
-                    let place =
-                        gateway.admit(Asking(&clients, NodeId(rng.u16(clients.owners.clone())))).await;
+                    let owner = NodeId(rng.u16(clients.owners.clone()));
+                    let place = gateway.admit(Asking(&clients, owner)).await;
                     match &place {
                         Ok(_) => {
-                            sleep_until(clients.travel().map(|()| Instant::now()).await + clients.blocked)
-                                .await
+                            sleep_until(
+                                clients.travel(owner).map(|()| Instant::now()).await + clients.blocked,
+                            )
+                            .await
                         }
                         Err(error) => assert_eq!(error.state, SqlState::INSUFFICIENT_RESOURCES),
                     }
@@ -134,7 +148,7 @@ impl Clients {
             sleep_until(since).await;
             let mut times = Vec::new();
             while let (asked, true) = (Instant::now(), since.elapsed() < MEASURED) {
-                self.travel().await;
+                self.travel(NodeId(self.owners.start)).await;
                 times.push(asked.elapsed());
                 sleep(ms(20)).await;
             }
@@ -168,6 +182,44 @@ async fn a_full_network_stays_full_and_quick_and_the_excess_is_refused() {
         assert!(seen.a_second > peak as usize * 9 / 10 && seen.refused > 0);
         assert!(seen.p99 < ms(100) && seen.renewal_p99 < ms(50) && seen.slowest_refusal < ms(2000));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn far_past_the_peak_queues_are_shorter_and_refusals_take_under_a_second() {
+    let seen = Clients::new(4096, 14_000).run(&gateways(8)).await;
+    assert!(seen.a_second > 14_000 * 9 / 10 && seen.p99 < ms(50) && seen.renewal_p99 < ms(25));
+    assert!(seen.slowest_refusal < ms(1000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_too_large_to_tell_promptly_is_refused_sparingly() {
+    let seen = Clients::new(4000, 4000).run(&gateways(1)).await;
+    assert!((1..4000 * (WARMUP + MEASURED).as_secs() as usize / 3).contains(&seen.refused));
+}
+
+#[tokio::test(start_paused = true)]
+async fn shorter_queues_are_given_up_if_they_cost_the_speed() {
+    let seen = Clients { jitter: ms(16), ..Clients::new(4096, 14_000) }.run(&gateways(8)).await;
+    assert!(seen.a_second > 14_000 * 3 / 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_that_stalls_half_the_time_keeps_no_pool_from_the_others() {
+    let (ill, gateways) = (Queue::serving(1000), gateways(8));
+    let pool = Clients { ill_queue: Some(ill.clone()), distance: ms(10), ..Clients::new(2048, 40_000) };
+    let stalls = async {
+        loop {
+            sleep(ms(100)).await;
+            let mut free_at = ill.free_at.lock();
+            *free_at = (*free_at).max(Instant::now()) + ms(50);
+        }
+    };
+    // The first run begins with a queue of seconds at that owner.
+    let seen = tokio::select! {
+        seen = pool.run(&gateways).then(|_| pool.run(&gateways)) => seen,
+        never = stalls => never,
+    };
+    assert!(seen.a_second > 40_000 * 9 / 10 && seen.p99 < ms(200) && seen.slowest_refusal < ms(1000));
 }
 
 #[tokio::test(start_paused = true)]
@@ -229,7 +281,7 @@ async fn clients_that_leave_when_refused_are_refused_only_down_to_a_pool_that_fi
     let stays = async |_| {
         while began.elapsed() < MEASURED {
             let Ok(_place) = admission.admit(Asking(&clients, NodeId(1))).await else { return false };
-            clients.travel().await;
+            clients.travel(NodeId(1)).await;
         }
         true
     };

@@ -7,6 +7,9 @@ use super::places::MOST;
 /// Queueing that a probe should meet. A renewal meets it once, and a leased update about four times. Less would
 /// cost throughput, since requests that queue share their packets.
 const TARGET: Duration = Duration::from_millis(20);
+/// While much is refused anyway, probes should meet less, and nothing is put down to [`NOISE`]. A statement then ends within
+/// the 40 ms after which TCP spends a packet to acknowledge it, and keys are held half as long (journal/past-the-peak.md).
+const STRICT_TARGET: Duration = Duration::from_millis(13);
 /// The size changes by this power of the target over the delay. More would swing, since a change shows two rounds later.
 const GAIN: f64 = 0.25;
 /// Far past the target, swinging is the lesser harm: rounds are long until the queue is gone, and short afterwards.
@@ -61,7 +64,7 @@ impl Window {
     }
 
     /// It grows past its usual size only as far as is `wanted`. `is_full` says that requests are waiting.
-    pub fn observe(&mut self, probe: Duration, wanted: f64, is_full: bool) {
+    pub fn observe(&mut self, probe: Duration, wanted: f64, is_full: bool, is_strict: bool) {
         let probe = probe.as_secs_f64();
         let last = std::mem::replace(&mut self.last_probe, probe);
         // One slow probe may have met a move, or a lost packet.
@@ -70,9 +73,12 @@ impl Window {
         self.base = (self.base - (self.base - self.shortest).max(0.0) * DOUBT).min(probe.max(last));
 
         // A small window bears more delay. So gateways that share a queue come to equal shares of it.
-        let target = TARGET.as_secs_f64() * (1.0 + 1.0 / self.size.sqrt());
-        let excess = (delay - self.base).max(0.0) / target;
+        let bias = 1.0 + 1.0 / self.size.sqrt();
+        let excess_over =
+            |base: f64, target: Duration| (delay - base).max(0.0) / (target.as_secs_f64() * bias);
+        let excess = excess_over(self.base, TARGET);
         self.is_far = excess > FAR;
+        let strict = excess_over(self.base.min(self.shortest), STRICT_TARGET);
         if excess <= 1.0 || !is_full {
             self.descent = None;
         } else if self.are_cuts_futile(delay) {
@@ -82,6 +88,7 @@ impl Window {
             }
             self.base = delay.min(self.shortest + NOISE);
         }
+        let excess = if is_strict { strict.min(FAR).max(excess) } else { excess };
         let change = (excess.powf(-GAIN) * (FAR / excess).sqrt().min(1.0)).clamp(0.25, 2.0);
         let most = if self.is_far { wanted } else { wanted.max(self.size).max(self.usual) };
         self.size = (self.size * change).min(most).clamp(self.least, MOST.into());
