@@ -6,19 +6,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use lg_mux::{Lane, LinkReading, Net, Traffic};
 use lg_types::cluster::NodeState;
+use lg_types::release::Version;
 use lg_types::{Host, NodeId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{Instant, interval, sleep, timeout};
 
 use crate::feed::Feed;
 use crate::pace::{Delays, Samples};
-use crate::protocol::{Ping, ReadLink, SeemsSlow};
+use crate::protocol::{Ping, ReadLink, SeemsSlow, calls};
 
 /// Two beats, in which the transport times every busy path once.
 const SAMPLE: Duration = Duration::from_millis(200);
@@ -33,6 +35,37 @@ const TRIAL_EVERY: Duration = Duration::from_secs(2);
 const TRIAL_MILLIS: u64 = 500;
 /// A trial sends each of these at most a ping a millisecond, so that none share a packet.
 const MOST_PEERS: usize = 16;
+/// A second, each way. More would keep the main threads of its peers from their work.
+const MOST_TRIAL_BYTES: u64 = 32 << 20;
+/// About what a ping takes on the wire before it is padded.
+const PING_BYTES: u64 = 100;
+
+/// A ping that is padded both ways.
+#[derive(Serialize, Deserialize)]
+struct Echo {
+    padding: Bytes,
+    reply_bytes: u16,
+}
+
+impl Echo {
+    const SINCE: Version = 7;
+}
+
+calls! {
+    0x267 Echo => Bytes,
+}
+
+fn padding(bytes: u16) -> Bytes {
+    vec![0; bytes.into()].into()
+}
+
+/// What a link carried a second when it seemed weak beside a peer's.
+#[derive(Clone, Copy)]
+struct Ceiling {
+    packets: u64,
+    /// Inbound, then outbound. A way that had no queue has none.
+    bytes: [u64; 2],
+}
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct LinkPace {
@@ -71,13 +104,16 @@ impl LinkPace {
         self.ways[0].queue.worst.max(self.ways[1].queue.worst)
     }
 
-    fn chokes_at(&self, peer: &LinkPace) -> Option<u64> {
-        let weak = self.ways.iter().zip(&peer.ways).filter(|(own, peer)| {
-            own.queue.is_far_behind(peer.queue, HARMLESS_QUEUE)
+    fn chokes_at(&self, peer: &LinkPace) -> Option<Ceiling> {
+        let weak = [0, 1].map(|way| {
+            let (own, peer) = (self.ways[way], peer.ways[way]);
+            let is_weak = own.queue.is_far_behind(peer.queue, HARMLESS_QUEUE)
                 && falls_short(own.rate.packets, peer.peak.packets)
-                && falls_short(own.rate.bytes, peer.peak.bytes)
+                && falls_short(own.rate.bytes, peer.peak.bytes);
+            is_weak.then_some(own.rate)
         });
-        weak.map(|(own, _)| own.rate.packets).max()
+        let packets = weak.iter().flatten().map(|rate| rate.packets).max()?;
+        Some(Ceiling { packets, bytes: weak.map(|rate| rate.unwrap_or_default().bytes) })
     }
 }
 
@@ -89,8 +125,7 @@ struct Meter {
     packets: [Samples<u64, SAMPLES>; 2],
     bytes: [Samples<u64, SAMPLES>; 2],
     peaks: [Traffic; 2],
-    /// The packets a second at which it last seemed weak beside a peer.
-    ceiling: Option<u64>,
+    ceiling: Option<Ceiling>,
     is_on_trial: bool,
     questions: usize,
 }
@@ -117,7 +152,11 @@ impl Meter {
             rate: Traffic { packets: self.packets[way].most(), bytes: self.bytes[way].most() },
             peak: self.peaks[way],
         });
-        LinkPace { ways, ceiling: self.ceiling.filter(|_| self.is_on_trial) }
+        LinkPace { ways, ceiling: self.on_trial().map(|ceiling| ceiling.packets) }
+    }
+
+    fn on_trial(&self) -> Option<Ceiling> {
+        self.ceiling.filter(|_| self.is_on_trial)
     }
 }
 
@@ -138,6 +177,7 @@ impl LinkWatch {
         let meter = Arc::<Mutex<Meter>>::default();
         let served = meter.clone();
         net.serve::<ReadLink>(move |_, ReadLink, responder| responder.reply(&served.lock().read()));
+        net.serve::<Echo>(|_, echo, responder| responder.reply(&padding(echo.reply_bytes)));
         Arc::new(LinkWatch { host, net, feed, meter })
     }
 
@@ -171,8 +211,8 @@ impl LinkWatch {
         let watch = Arc::downgrade(self);
         self.net.call_then(peer, Lane::Lease, &ReadLink, move |peer| {
             let Some((watch, peer)) = watch.upgrade().zip(peer.ok()) else { return };
-            let Some(packets) = watch.meter.lock().read().chokes_at(&peer) else { return };
-            watch.meter.lock().ceiling = Some(packets);
+            let Some(ceiling) = watch.meter.lock().read().chokes_at(&peer) else { return };
+            watch.meter.lock().ceiling = Some(ceiling);
             watch.tell_leader();
         });
     }
@@ -185,11 +225,11 @@ impl LinkWatch {
 
     pub async fn hold_trials(self: Arc<Self>) {
         let (me, mut maps) = (self.host.node, self.feed.watch());
-        let ceiling = || self.meter.lock().read().ceiling;
+        let ceiling = || self.meter.lock().on_trial();
         while maps.wait_for(|map| map.state(me).is_set_aside()).await.is_ok() {
             sleep(TRIAL_EVERY).await;
             while let Some(ceiling) = ceiling() {
-                if self.can_carry(ceiling * 3 / 2).await {
+                if self.can_pass(ceiling).await {
                     let meter = &mut *self.meter.lock();
                     (meter.is_on_trial, meter.ceiling) = (false, None);
                 }
@@ -198,8 +238,8 @@ impl LinkWatch {
         }
     }
 
-    /// Sends this many pings a second, and stops as soon as they queue.
-    async fn can_carry(&self, rate: u64) -> bool {
+    /// Sends pings at a higher rate of both packets and bytes, and stops as soon as they queue.
+    async fn can_pass(&self, ceiling: Ceiling) -> bool {
         let (flight, asked) = (self.net.round_trip() + HARMLESS_QUEUE, self.peers());
         let ping = |peer: &NodeId| self.net.call(*peer, Lane::Lease, &Ping { beats: 0 });
         // Peers that are late already are left out, or another weak link would fail every trial of this one.
@@ -209,10 +249,20 @@ impl LinkWatch {
         if 2 * peers.len() < asked.len() {
             return false;
         }
-        let (rate, flight) = (rate.min(1000 * peers.len() as u64), flight.as_millis() as u64);
+        let rate = (ceiling.packets * 3 / 2).min(1000 * peers.len() as u64);
+        // Still under what the peer's link has carried, which may be all that a sound one can.
+        let [reply_bytes, bytes] = ceiling.bytes.map(|bytes| {
+            let each = (bytes * 5 / 4).min(MOST_TRIAL_BYTES) / rate.max(1);
+            u16::try_from(each.saturating_sub(PING_BYTES)).unwrap_or(u16::MAX)
+        });
+        let (echo, flight) = (Echo { padding: padding(bytes), reply_bytes }, flight.as_millis() as u64);
+        let ping = |peer: &NodeId| match self.host.active_version() >= Echo::SINCE {
+            true => self.net.call(*peer, Lane::Lease, &echo).map(|reply| reply.map(drop)).left_future(),
+            false => ping(peer).map(|reply| reply.map(drop)).right_future(),
+        };
         let (mut peers, mut pings) = (peers.iter().cycle(), FuturesUnordered::new());
+        // Missed ticks are made up for, or a node that runs late would try a lower rate.
         let mut ticks = interval(Duration::from_millis(1));
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         for millis in 0..flight + TRIAL_MILLIS {
             ticks.tick().await;
             let mut answers = std::iter::from_fn(|| pings.next().now_or_never().flatten());

@@ -135,6 +135,24 @@ async fn a_link_that_carries_two_thirds_of_its_traffic_is_set_aside() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_link_that_is_short_of_bytes_stays_aside_until_it_heals() {
+    for percent in [20, 65] {
+        let cluster = start().await;
+        let _load = traffic(&cluster, 30, Lane::Lease, 1000, ms(100));
+        stays(&cluster, &[], 3).await;
+        let before = cluster.network.sent(NodeId(8)).bytes;
+        stays(&cluster, &[], 1).await;
+        let bits = 8 * (cluster.network.sent(NodeId(8)).bytes - before);
+        let cap = |percent| Some(Capacity { packets: u64::MAX, bits: bits * percent / 100 });
+        cluster.network.set_capacity(NodeId(8), cap(percent));
+        cluster.until("a verdict", |map| map.state(NodeId(8)) == NodeState::Slow).await;
+        stays(&cluster, &[8], 30).await;
+        cluster.network.set_capacity(NodeId(8), cap(110));
+        assert!(cluster.until("its return", |map| map.state(NodeId(8)) == NodeState::Up).await < ms(20_000));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_leader_with_a_starved_link_stays_aside_under_its_successor() {
     let cluster = start().await;
     let (leader, load) = (cluster.leader().await, requests(&cluster));
