@@ -30,6 +30,27 @@ find both others lost, and commit that if the cut healed before an election. A c
 
 One answer from any node of the zone ends the search, and leaves its nodes to their witnesses.
 
+## Measurements
+
+That script, with four losses a run, on an idle 32-core EPYC. The builds took turns, three runs each, in the `quick` profile. Cells are the median and range of six losses, in seconds. No other node was convicted in either.
+
+| | Before | After |
+|---|--:|--:|
+| With the leader: the whole zone is down | 2.45 (2.28 to 4.18) | 0.86 (0.76 to 1.08) |
+| With the leader: every table is written | 2.67 (2.28 to 4.24) | 1.15 (0.77 to 1.50) |
+| Without it: down | 2.51 (2.18 to 2.74) | 0.76 (0.70 to 1.02) |
+| Without it: written | 2.71 (2.19 to 3.08) | 0.97 (0.80 to 1.10) |
+
+On a host with a load average of 175, two of six losses still took 2.6 and 3.8 s. We did not trace them.
+In the simulator, `starvation --zones` convicted nobody in 60 seeds, and `zone-loss` held in 34.
+
+## What now stands in the way
+
+**The openings.** On 50 other machines, with 5,000 tablets, the old build's verdicts all came within 0.9 s, so those hosts had earned little allowance. Writes still waited 1.6 to 3.3 s, for takeovers.
+With this change the verdicts there came at 0.5 to 0.8 s, mostly in one delta. So it bounds the verdict on worse hosts, and gains little on those. That allowances caused the 7.8 s remains an inference.
+
+Punctual nodes are still convicted by their witnesses a moment before the zone is, and their tablets may first go to a node that is about to follow them.
+
 ## What it costs
 
 - An idle voter sends eight pings a second to each other zone. A cluster without zones sends none.
