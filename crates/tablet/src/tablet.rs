@@ -520,6 +520,17 @@ impl Tablet {
         }
     }
 
+    /// Has the transactions of these gateways expire, unless they are saving or prepared.
+    pub fn end_terms(&mut self, of_gateway: impl Fn(NodeId) -> bool) {
+        let running = self.locks.holders().filter_map(|holder| match holder {
+            (holder @ Holder::Txn(txn), _, Term::Until(_)) if of_gateway(txn.0.issuer()) => Some(holder),
+            _ => None,
+        });
+        for holder in Vec::from_iter(running) {
+            self.locks.set_term(holder, Term::Until(self.uptime.now()));
+        }
+    }
+
     pub fn stop_waiting(&mut self, txn: TxnId) {
         self.reopen(Holder::Txn(txn));
         self.locks.stop_waiting(Holder::Txn(txn));

@@ -1,7 +1,7 @@
 //! Ends the wait of a transaction that has lost a lease. It can only fail, and would hold others up until then.
 //!
 //! Owners do not say that they lack a lease. But one is lost only if its tablet gets a new epoch, or this node fails to
-//! renew it. After either, the gateway's tick has a waiter ask.
+//! renew it or is taken for dead. After each, the gateway's tick has a waiter ask.
 
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -10,13 +10,13 @@ use std::task::{Poll, Waker};
 use futures::future::{BoxFuture, FutureExt};
 use lg_types::{Result, SqlState};
 
-use crate::Session;
 use crate::holder::Holder;
+use crate::{Gateway, Session};
 
 /// Counts the events that may have cost a transaction a lease.
 #[derive(Default)]
 pub(crate) struct Doubts {
-    /// This node's own stalls.
+    /// This node's own stalls, and the verdicts on it.
     pub lapses: u64,
     /// The count up to which its leases are known to have lasted, and a later one that its wait has yet to look into.
     cleared: u64,
@@ -31,6 +31,14 @@ impl Doubts {
         let count = epochs.wrapping_add(self.lapses);
         self.raised = (count != self.cleared).then_some(count);
         self.raised.and_then(|_| self.waker.take())
+    }
+}
+
+impl Gateway {
+    pub(crate) fn doubt_all_leases(&self) {
+        for (txn, _) in self.transactions() {
+            self.holders.find(txn, |holding| holding.doubts.lapses += 1);
+        }
     }
 }
 

@@ -78,11 +78,19 @@ impl Gateway {
     }
 
     async fn tick(self: Arc<Self>) {
+        let own_entry = || self.control.map().nodes.get(&self.host.node).cloned();
+        let mut known = own_entry();
         loop {
             if self.holders.is_empty() && self.snapshots.is_empty() {
                 self.busy.notified().await;
+                known = own_entry();
             }
             tokio::time::sleep(TICK).await;
+            // A node that was taken for dead and is back already has an equal entry, but not the same.
+            let earlier = std::mem::replace(&mut known, own_entry());
+            if earlier.as_ref().map(Arc::as_ptr) != known.as_ref().map(Arc::as_ptr) {
+                self.doubt_all_leases();
+            }
             self.keep_holders_alive();
             self.pin_snapshots();
             self.holders.wake_overdue();

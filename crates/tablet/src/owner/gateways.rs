@@ -9,6 +9,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use lg_mux::Lane;
+use lg_types::cluster::ClusterMap;
 use lg_types::{HashSet, NodeId, TxnId};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -45,6 +46,19 @@ pub async fn report_suspects(node: &Node, slot: &Arc<Slot>) -> Infallible {
             node.net.notify(gateway, Lane::Commit, &Suspects { table: slot.info.table, txns });
         }
         sleep(REST_PER_SUSPECT * suspects.len() as u32).await;
+    }
+}
+
+/// Ends the terms of a node's transactions when that node is taken for dead. Explicit leases outlive their nodes.
+pub async fn end_orphans(node: &Node, slot: &Arc<Slot>) -> Infallible {
+    let mut known = ClusterMap::default();
+    loop {
+        let changed = || Some(node.control.map()).filter(|map| !map.nodes.ptr_eq(&known.nodes));
+        let now = ClusterMap { nodes: slot.until(changed).await.nodes.clone(), ..ClusterMap::default() };
+        let is_down = |map: &ClusterMap, id| map.nodes.get(&id).is_some_and(|node| !node.state.is_live());
+        slot.on(|tablet| tablet.end_terms(|gateway| is_down(&now, gateway) && !is_down(&known, gateway)))
+            .await;
+        known = now;
     }
 }
 

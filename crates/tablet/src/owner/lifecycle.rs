@@ -51,6 +51,7 @@ pub async fn serve(node: Arc<Node>, slot: Arc<Slot>) -> Vec<Arc<Slot>> {
             never = resolve::forget_outcomes(&node, &slot) => match never {},
             never = resolve::drop_when_spent(&node, &slot) => match never {},
             never = gateways::forget_settled(&node, &slot) => match never {},
+            never = gateways::end_orphans(&node, &slot) => match never {},
             never = gateways::clear_doubts(&node, &slot) => match never {},
             never = gateways::report_suspects(&node, &slot) => match never {},
         };

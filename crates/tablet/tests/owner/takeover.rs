@@ -7,7 +7,7 @@ use lg_tablet::Config;
 use lg_tablet::protocol::*;
 use lg_txn::{Claims, Gateway, LeaseName, Rivals, Table, Terms};
 use lg_types::cluster::NodeState;
-use lg_types::{Host, Mode, NodeId, Span, SqlState};
+use lg_types::{Host, Mode, NodeId, RequestId, Span, SqlState, TxnId};
 use lg_value::Change;
 use tokio::time::sleep;
 
@@ -29,6 +29,35 @@ async fn a_successor_keeps_rows_and_explicit_leases_but_not_transaction_leases()
     c.write_under(&explicit, 1, 11).await.unwrap();
     assert!(c.lock(TABLE, c.txn(), 2).await.unwrap().0.token > fleeting.token);
     assert_eq!(state(c.ask(TABLE, 2, c.commit(txn, &fleeting, 2, 1)).await), SqlState::SERIALIZATION_FAILURE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_verdict_ends_that_nodes_transactions_but_no_explicit_lease() {
+    for is_moving in [false, true] {
+        let c = Cluster::start().await;
+        let [doomed, heir] = [1, 2].map(|step| NodeId((c.owner().0 + step - 1) % 8 + 1));
+        let clock = Host::simulated(doomed, Duration::ZERO, 0);
+        clock.clock.observe(c.now());
+        let [holder, waiter, user] = [(); 3].map(|()| TxnId(clock.clock.now()));
+        let (lost, _) = c.lock(TABLE, holder, 1).await.unwrap();
+        assert!(waits(SECOND / 100, c.lock(TABLE, waiter, 1)).await);
+        let once = Once { id: RequestId(user.0), ..c.once() };
+        let explicit = c.ask(TABLE, 2, Acquire { txn: user, once, ..c.acquiring(at(2)) }).await.unwrap()[0];
+        let bystander = c.txn();
+        let (kept, _) = c.lock(TABLE, bystander, 3).await.unwrap();
+        if is_moving {
+            c.control.request_move(c.tablet(TABLE, 1).id, heir);
+            sleep(SECOND / 200).await;
+        }
+        c.kill(doomed);
+
+        timeout(SECOND / 5, c.lock(TABLE, c.txn(), 1)).await.unwrap().unwrap();
+        let late = c.ask(TABLE, 1, c.commit(holder, &lost, 1, 1)).await;
+        assert_eq!(state(late), SqlState::SERIALIZATION_FAILURE);
+        c.ask(TABLE, 3, c.commit(bystander, &kept, 3, 1)).await.unwrap();
+        sleep(2 * SECOND).await;
+        assert!(c.renew(2, explicit).await);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -212,6 +241,17 @@ async fn moves_neither_renew_an_explicit_lease_nor_cut_it_short() {
     c.write_under(&hold, 1, 1).await.unwrap();
     sleep(SECOND / 2).await;
     assert!(!c.renew(1, hold.token).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn moves_do_not_renew_a_silent_gateways_transaction() {
+    let c = Cluster::start().await;
+    c.lock(TABLE, c.txn(), 1).await.unwrap();
+    for _ in 0..2 {
+        c.control.request_move(c.tablet(TABLE, 1).id, NodeId(c.owner().0 % 8 + 1));
+        sleep(SECOND * 29 / 20).await;
+    }
+    timeout(SECOND, c.lock(TABLE, c.txn(), 1)).await.unwrap().unwrap();
 }
 
 #[tokio::test(start_paused = true)]
