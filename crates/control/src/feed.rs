@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lg_mux::{Lane, Net};
+use lg_mux::{Call, Lane, Net};
 use lg_types::cluster::{ClusterMap, Member, NodeState};
 use lg_types::release::Version;
 use lg_types::{Host, NodeId, Timestamp};
 use parking_lot::Mutex;
+use serde::Serialize;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 
@@ -22,6 +23,7 @@ use crate::history::{History, Mark};
 use crate::identity::Identity;
 use crate::lateness::Lateness;
 use crate::pace::PaceMeter;
+use crate::packed::{self, Packed};
 use crate::pages::{self, FetchPage, Pages};
 use crate::protocol::{Fetch, Reign, Spread, Update};
 use crate::time::Timekeeper;
@@ -32,14 +34,33 @@ const FAN_OUT: usize = 32;
 const HISTORY_EDITS: usize = 4096;
 /// A map of 100,000 tablets is about 15 MB.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
-/// Enough for the tablets that move in one commit.
-const URGENT_BYTES: usize = 8 << 10;
 
-/// A renewal for a moving tablet needs the latest map, at the gateway and at both owners. On the commit lane, a
-/// notification waits for every large write before it.
-fn lane_for(delta: &Delta) -> Lane {
-    let is_small = postcard::experimental::serialized_size(delta).is_ok_and(|bytes| bytes <= URGENT_BYTES);
-    if is_small { Lane::Lease } else { Lane::Commit }
+/// The forms in which a delta is spread.
+trait Cargo: Clone {
+    fn delta(&self) -> Option<Arc<Delta>>;
+    /// A renewal for a moving tablet needs the latest map, at the gateway and at both owners. On the commit lane, a
+    /// notification waits for every large write before it.
+    fn lane(&self) -> Lane;
+}
+
+impl Cargo for Arc<Delta> {
+    fn delta(&self) -> Option<Arc<Delta>> {
+        Some(self.clone())
+    }
+
+    fn lane(&self) -> Lane {
+        if packed::is_small(self) { Lane::Lease } else { Lane::Commit }
+    }
+}
+
+impl Cargo for Packed<Arc<Delta>> {
+    fn delta(&self) -> Option<Arc<Delta>> {
+        self.unpack()
+    }
+
+    fn lane(&self) -> Lane {
+        Packed::lane(self)
+    }
 }
 
 pub struct Feed {
@@ -103,26 +124,8 @@ impl Feed {
             fetching: Mutex::default(),
             encoded: tokio::sync::Mutex::default(),
         });
-        let this = feed.clone();
-        feed.net.serve::<Spread>(move |from, Spread { reign, delta, mark, horizon, others }, _| {
-            // Until then, the sender could be of any cluster.
-            if this.identity.get().is_none() {
-                return;
-            }
-            this.learn(reign);
-            this.time.hear_horizon(horizon);
-            if mark.has_era_of(this.seen()) {
-                this.offer(&delta);
-            }
-            this.notice(from, delta.version());
-            // A node without a map knows nobody's address.
-            if this.version() == 0 {
-                return;
-            }
-            let relayed = Spread { reign, delta, mark, horizon, others: Vec::new() };
-            let lane = lane_for(&relayed.delta);
-            others.into_iter().for_each(|node| this.net.notify(node, lane, &relayed));
-        });
+        feed.serve_spreads::<Arc<Delta>>();
+        feed.serve_spreads::<Packed<Arc<Delta>>>();
         let this = feed.clone();
         feed.net.serve::<Fetch>(move |_, Fetch { have }, responder| {
             let this = this.clone();
@@ -139,6 +142,29 @@ impl Feed {
             });
         });
         feed
+    }
+
+    fn serve_spreads<D: Cargo>(self: &Arc<Self>)
+    where
+        Spread<D>: Call,
+    {
+        let this = self.clone();
+        self.net.serve(move |from, mut spread: Spread<D>, _| {
+            // Until then, the sender could be of any cluster.
+            let Some(delta) = this.identity.get().and_then(|_| spread.delta.delta()) else { return };
+            this.learn(spread.reign);
+            this.time.hear_horizon(spread.horizon);
+            if spread.mark.has_era_of(this.seen()) {
+                this.offer(&delta);
+            }
+            this.notice(from, delta.version());
+            // A node without a map knows nobody's address.
+            if this.version() == 0 {
+                return;
+            }
+            let (others, lane) = (std::mem::take(&mut spread.others), spread.delta.lane());
+            others.into_iter().for_each(|node| this.net.notify(node, lane, &spread));
+        });
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {
@@ -216,11 +242,27 @@ impl Feed {
 
     /// Sends a committed delta to every live node. An empty one only announces the leader and its horizon.
     pub fn spread(&self, reign: Reign, delta: Arc<Delta>) {
+        match self.should_pack(&delta) {
+            true => self.spread_as(reign, &delta, Packed::new(&delta)),
+            false => self.spread_as(reign, &delta, delta.clone()),
+        }
+    }
+
+    pub fn should_pack(&self, value: &impl Serialize) -> bool {
+        self.host.active_version() >= packed::SINCE && !packed::is_small(value)
+    }
+
+    fn spread_as<D: Cargo>(&self, reign: Reign, delta: &Delta, cargo: D)
+    where
+        Spread<D>: Call,
+    {
         let map = self.map();
         let others = map.nodes.values().filter(|node| node.state.is_live() && node.id != self.host.node);
-        let nodes: Vec<NodeId> = others.map(|node| node.id).collect();
-        let (lane, horizon) = (lane_for(&delta), self.time.horizon());
-        let spread = |others| Spread { reign, delta: delta.clone(), mark: Mark::of(&map), horizon, others };
+        let mut nodes: Vec<NodeId> = others.map(|node| node.id).collect();
+        // The first ones relay. Another zone may be lost, with verdicts still to come.
+        nodes.sort_by_cached_key(|node| map.zone(*node) != map.zone(self.host.node));
+        let (lane, horizon) = (cargo.lane(), self.time.horizon());
+        let spread = |others| Spread { reign, delta: cargo.clone(), mark: Mark::of(&map), horizon, others };
         for (first, relay) in nodes.iter().enumerate().take(FAN_OUT) {
             // Neighbours get different relays, so those of a dead one catch up at the next beat.
             let others = nodes.iter().skip(first + FAN_OUT).step_by(FAN_OUT).copied().collect();

@@ -39,6 +39,7 @@ mod link;
 mod local;
 mod outage;
 mod pace;
+mod packed;
 mod pages;
 mod placement;
 mod plane;

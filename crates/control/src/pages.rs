@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::history::Mark;
+use crate::packed::Packed;
 use crate::protocol::{Update, calls};
 
 const PAGE_BYTES: usize = 32 << 10;
@@ -36,7 +37,7 @@ impl FetchPage {
     pub const SINCE: Version = 7;
 }
 
-/// Part of an encoded map, or else of a list of deltas.
+/// Part of an encoded map, or else of a packed list of deltas.
 #[derive(Serialize, Deserialize)]
 pub struct Page {
     is_map: bool,
@@ -52,7 +53,7 @@ impl Pages {
     pub fn begin(&self, peer: NodeId, request: &FetchPage, update: Update) {
         let (is_map, bytes) = match update {
             Update::Whole(map) => (true, map),
-            Update::Deltas(deltas) => (false, crate::delta::encode(&deltas)),
+            Update::Deltas(deltas) => (false, crate::delta::encode(&Packed::new(&deltas))),
         };
         self.0.lock().insert(peer, (request.id, Page { is_map, bytes, is_last: true }));
     }
@@ -83,7 +84,7 @@ pub async fn fetch(net: &Net, peer: NodeId, have: Mark, id: u64, patience: Durat
         if is_last && is_map {
             return Some(Update::Whole(all.into()));
         } else if is_last {
-            return postcard::from_bytes(&all).ok().map(Update::Deltas);
+            return postcard::from_bytes::<Packed<_>>(&all).ok()?.unpack().map(Update::Deltas);
         }
     }
 }

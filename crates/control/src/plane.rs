@@ -326,6 +326,8 @@ impl Plane {
             // Each new route costs a seed a handshake, and a thousand may be joining, so these keep to one.
             let is_newcomer = self.feed.version() == 0 && !self.voter.contacts().contains(&self.host.node);
             loop {
+                // Nothing will come of a request that is with a dead node.
+                let awaited = tried.last().copied().filter(|via| !self.is_down(*via));
                 tokio::select! {
                     biased;
                     Some((via, result)) = sent.next() => match result {
@@ -342,6 +344,7 @@ impl Plane {
                         }
                     },
                     _ = reigns.changed() => (next_at, route) = (Instant::now(), self.usual_route()),
+                    () = self.until_down(awaited) => (next_at, route) = (Instant::now(), self.usual_route()),
                     () = async { if next_at > Instant::now() { sleep_until(next_at).await } } => {
                         let via = route.take().unwrap_or_else(|| self.next_route(&tried));
                         tried.push(via);
@@ -379,6 +382,17 @@ impl Plane {
     /// A paused relay would hold a takeover's requests until they are hedged.
     fn is_down(&self, node: NodeId) -> bool {
         self.map().nodes.get(&node).is_some_and(|node| !node.state.is_live())
+    }
+
+    async fn until_down(&self, node: Option<NodeId>) {
+        let mut maps = self.feed.watch();
+        while let Some(node) = node {
+            if self.is_down(node) {
+                return;
+            }
+            let _ = maps.changed().await;
+        }
+        std::future::pending().await
     }
 
     /// The first routes go round the nodes that the map shows as down. Later ones do not, since that map may be old.

@@ -17,6 +17,7 @@ use crate::history::Mark;
 use crate::identity::Marks;
 use crate::link::LinkPace;
 use crate::pace::Pace;
+use crate::packed::Packed;
 use crate::raft::Floor;
 use crate::report::Revision;
 use crate::vitals::Vitals;
@@ -50,6 +51,7 @@ calls! {
     0x262 IsDiskLate => bool,
     0x263 ReadWithheld => Withheld,
     0x26f MayStore => Option<Vec<bool>>,
+    0x278 Spread<Packed<Arc<Delta>>> => (),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -94,6 +96,8 @@ pub struct Ask {
 
 impl lg_mux::Call for Ask {
     const METHOD: u16 = 0x200;
+    /// A takeover's request must not wait for its owner's long report.
+    const IS_INDEPENDENT: bool = true;
     type Reply = Outcome;
 
     /// That is how it learns that it was removed, or that its shards are wanted after all.
@@ -181,9 +185,9 @@ pub enum Answer {
 
 /// A committed change. The receiver passes it on to `others`.
 #[derive(Serialize, Deserialize)]
-pub struct Spread {
+pub struct Spread<D = Arc<Delta>> {
     pub reign: Reign,
-    pub delta: Arc<Delta>,
+    pub delta: D,
     /// The map that it leads to.
     pub mark: Mark,
     /// See [`lg_types::Clock::horizon`].

@@ -25,6 +25,7 @@ use super::journal::{Journal, SnapshotMeta};
 use super::recovery::{LostVoters, Poll, WhyWait};
 use super::{LogId, Raft, STALLED_DISK, Types, Vote, Voter};
 use crate::feed::Feed;
+use crate::packed::Packed;
 use crate::protocol::{Reign, calls};
 
 /// A leader that has heard nothing for this long falls silent, as it may be able to send but not to receive.
@@ -34,6 +35,9 @@ const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Serialize, Deserialize)]
 struct Append(AppendEntriesRequest<Types>);
+
+#[derive(Serialize, Deserialize)]
+struct PackedAppend(Packed<AppendEntriesRequest<Types>>);
 
 /// An [`AppendResult`] that can be sent.
 #[derive(Serialize, Deserialize)]
@@ -61,27 +65,15 @@ calls! {
     0x215 PreVote => bool,
     0x216 LostVoters => Vec<NodeId>,
     0x217 WhyWait => Option<String>,
+    0x279 PackedAppend => Appended,
 }
 
 pub fn serve(voter: &Arc<Voter>) {
-    handle(voter, |voter, raft, Append(request)| async move {
-        let leader = request.vote.leader_id;
-        // Noted on arrival, as the answer may wait for the disk.
-        if Some(request.vote) >= voter.journal.read(|saved| saved.vote) {
-            voter.hear_leader();
-            *voter.last_beat.lock() = Some((leader.node_id, tokio::time::Instant::now()));
-        }
-        let result = raft.append_entries(request).await.ok()?;
-        let appended = match result {
-            Ok(matched) => Appended::Matched(matched),
-            Err(AppendError::Conflict { log_id, hint }) => {
-                Appended::Conflict(log_id, hint.map(|hint| hint.log_ids))
-            }
-            Err(AppendError::HigherVote(vote)) => return Some(Appended::HigherVote(vote)),
-        };
-        voter.feed.learn(Reign { term: leader.term, leader: leader.node_id });
-        Some(appended)
-    });
+    handle(voter, |voter, raft, Append(request)| append(voter, raft, request));
+    handle(
+        voter,
+        |voter, raft, PackedAppend(packed)| async move { append(voter, raft, packed.unpack()?).await },
+    );
     handle(voter, |voter, raft, Ballot(mut request)| async move {
         voter.is_complete(request.last_log_id).then_some(())?;
         // As if the leader had handed over, which is how openraft lets a ballot override its lease.
@@ -109,6 +101,25 @@ pub fn serve(voter: &Arc<Voter>) {
     voter.net.serve::<LostVoters>(move |_, request, responder| responder.reply(&this.lost_voters(request)));
     let this = voter.clone();
     voter.net.serve::<WhyWait>(move |_, WhyWait, responder| responder.reply(&this.why_wait()));
+}
+
+async fn append(voter: Arc<Voter>, raft: Raft, request: AppendEntriesRequest<Types>) -> Option<Appended> {
+    let leader = request.vote.leader_id;
+    // Noted on arrival, as the answer may wait for the disk.
+    if Some(request.vote) >= voter.journal.read(|saved| saved.vote) {
+        voter.hear_leader();
+        *voter.last_beat.lock() = Some((leader.node_id, tokio::time::Instant::now()));
+    }
+    let result = raft.append_entries(request).await.ok()?;
+    let appended = match result {
+        Ok(matched) => Appended::Matched(matched),
+        Err(AppendError::Conflict { log_id, hint }) => {
+            Appended::Conflict(log_id, hint.map(|hint| hint.log_ids))
+        }
+        Err(AppendError::HigherVote(vote)) => return Some(Appended::HigherVote(vote)),
+    };
+    voter.feed.learn(Reign { term: leader.term, leader: leader.node_id });
+    Some(appended)
 }
 
 /// A node that has no floor, or whose handler declines, seems unreachable.
@@ -182,8 +193,14 @@ impl RaftNetworkV2<Types> for Peer {
         if self.network.feed.silence() > DEAF + self.network.feed.allowance() {
             return Err(Unreachable::new(&AnyError::error("this node hears nobody")).into());
         }
-        let lane = if request.entries.is_empty() { Lane::Lease } else { Lane::Commit };
-        Ok(match self.call(lane, Append(request), CALL_TIMEOUT).await? {
+        let appended = if self.network.feed.should_pack(&request) {
+            let packed = Packed::new(&request);
+            self.call(packed.lane(), PackedAppend(packed), CALL_TIMEOUT).await?
+        } else {
+            let lane = if request.entries.is_empty() { Lane::Lease } else { Lane::Commit };
+            self.call(lane, Append(request), CALL_TIMEOUT).await?
+        };
+        Ok(match appended {
             Appended::Matched(matched) => Ok(matched),
             Appended::Conflict(log_id, hint) => {
                 Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })

@@ -65,7 +65,10 @@ async fn a_node_stops_going_through_one_that_is_down() {
     sleep(ms(5000)).await;
 
     cluster.network.pause(NodeId(relay));
+    let asker = plane.clone();
+    let under_way = tokio::spawn(async move { asker.refresh().await });
     cluster.until("a verdict", |_| plane.map().nodes[&NodeId(relay)].state == NodeState::Down).await;
+    tokio::time::timeout(ms(100), under_way).await.unwrap().unwrap().unwrap();
     tokio::time::timeout(ms(100), plane.refresh()).await.unwrap().unwrap();
 }
 

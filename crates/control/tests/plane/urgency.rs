@@ -5,7 +5,7 @@ use lg_mux::{Call, Lane};
 use lg_types::cluster::{Command, Control};
 use lg_types::{NodeId, TableId};
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::*;
 
@@ -37,6 +37,22 @@ async fn a_change_of_the_map_passes_large_writes() {
     cluster.plane(leader).propose(CREATE).await.unwrap();
     sleep(ms(3)).await;
     assert!(plane.map().tables.contains_key(&TableId(77)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_a_verdict_that_moves_many_tablets() {
+    let mut cluster = Cluster::start(8).await;
+    cluster.create_tables(100..2100).await;
+    let leader = cluster.leader().await;
+    for node in (1..=7).filter(|node| *node != leader) {
+        cluster.nets[&leader].call_then(NodeId(node), Lane::Commit, &Bulk(vec![0; 32 << 20]), drop);
+    }
+    cluster.kill(8);
+    let mut maps = cluster.plane(7).watch();
+    let has_verdict = maps.wait_for(|map| !map.state(NodeId(8)).is_live());
+    let began = Instant::now();
+    has_verdict.await.unwrap();
+    assert!(began.elapsed() < ms(40), "{:?}", began.elapsed());
 }
 
 #[tokio::test(start_paused = true)]

@@ -191,6 +191,7 @@ async fn read_log(node: &Node, slot: &Arc<Slot>) -> (Replayed, usize) {
 async fn open(node: &Node, slot: &Arc<Slot>) {
     let (info, started) = (&slot.info, Instant::now());
     let (mut replayed, bytes) = read_log(node, slot).await;
+    let read = started.elapsed();
     // A handover brings the last owner's very clock, which has passed all that it has let scans read.
     if !replayed.is_handed_over {
         replayed.ledger.ceiling = replayed.ledger.ceiling.max(node.control.map().scan_ceiling);
@@ -198,6 +199,7 @@ async fn open(node: &Node, slot: &Arc<Slot>) {
     while node.control.leap(replayed.ledger.ceiling).await.is_err() {
         sleep(REOPEN_DELAY).await;
     }
+    let leapt = started.elapsed();
     let layout = replayed.ledger.layout.clone();
     let open_rows = |manifest| {
         let mut rows = Rows::open(node.storage.clone(), info.table, info.range.clone(), manifest);
@@ -229,6 +231,7 @@ async fn open(node: &Node, slot: &Arc<Slot>) {
     let Heir { id, log } = start_log(node, slot, info, inheritance).await;
     slot.on(|tablet| tablet.awaits_renewals = has_terms).await;
     slot.settled().await;
+    let saved = started.elapsed();
     propose(node, Command::Open { table: info.table, tablet: id, log }).await;
     if !node.current(info).is_some_and(|info| info.is_open()) {
         std::future::pending().await
@@ -236,6 +239,7 @@ async fn open(node: &Node, slot: &Arc<Slot>) {
     node.host.meters.tablets_opened.add(1);
     let (epoch, took) = (info.epoch, started.elapsed());
     tracing::info!("opened tablet {id} in epoch {epoch} after {took:.1?}, from {bytes} bytes of log");
+    tracing::debug!(tablet = %id, ?read, ?leapt, ?saved, ?took, "the steps of its opening");
 }
 
 /// `origin` is what the map says of the tablet, or of the one that it comes from.
