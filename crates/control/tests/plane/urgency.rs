@@ -43,6 +43,7 @@ async fn a_change_of_the_map_passes_large_writes() {
 async fn so_does_a_verdict_that_moves_many_tablets() {
     let mut cluster = Cluster::start(8).await;
     cluster.create_tables(100..2100).await;
+    sleep(ms(5000)).await;
     let leader = cluster.leader().await;
     for node in (1..=7).filter(|node| *node != leader) {
         cluster.nets[&leader].call_then(NodeId(node), Lane::Commit, &Bulk(vec![0; 32 << 20]), drop);
