@@ -74,6 +74,11 @@ A commit of 1,632 edits now takes 30 ms. `cargo test --release -p lg-sim --test 
 
 **It costs** a burst on the leader's lease lane: about 2 MB for such a zone, or 160 ms of a 100 Mbit/s link, in which that one node's renewals may wait. Before version 7 is active, deltas travel as they did.
 
+The ordeal `zone-loss` and `--zones` each passed 120 seeds.
+
+Real processes were not timed on an idle machine. On a host with a load average of 250, twelve nodes with 961 tablets got about one core. A paused zone's 314 tablets then opened within 1.9 s of the verdicts,
+and no other tablet reopened before them. But its return took two minutes to settle, with writes of up to 49 s and another change of leader. That was not traced. So pacing does not save a cluster that has no processor to spare.
+
 ## What stands in the way
 
 - The verdict, which is now three quarters of the wait in the simulator.
