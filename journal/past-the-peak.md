@@ -38,11 +38,13 @@ One run each, with two figures for twice and five times the peak. Times are p99 
 | 11 ms, and a line of 5 | 78; 73 | 5,980; 5,580 | 130; 175 | 872; 877 |
 | 14 ms, and a line of 10 | 89; 86 | 6,720; 6,510 | 201; 247 | 877; 885 |
 | 12 ms and the usual line, while 80% of the best rate is left | 88; 82 | 6,520; 6,130 | 185; 148 | 889; 885 |
-| **The same, while 90% is left** | 92; 90 | 6,450; 6,300 | 198; 259 | 893; 889 |
+| The same, while 90% is left | 92; 90 | 6,450; 6,300 | 198; 259 | 893; 889 |
 | With 80%, and all of a line's shortest probe taken for its path | 107; 103 | 6,320; 6,070 | 430; 328 | 897; 893 |
 | The same, on the host's disk | 76; 75 | 6,140; 6,040 | 297; 305 | 893; 893 |
+| **As it stands: 13 ms, while 90% is left** | 100; 93 | 6,240; 5,820 | 236; 254 | 897; 893 |
+| The same | 104; 103 | 6,290; 6,190 | 297; 301 | 897; 893 |
 
-Only the last two rows have the changes for an ill owner. Renewals' p99 stayed under 140 ms, and no lease was lost.
+Only the last four rows have the changes for an ill owner. Renewals' p99 stayed under 140 ms, and no lease was lost.
 
 - **Strict only while refusals queue up.** A lower target at all times would slow a cluster below its peak wherever delay varies by itself. And 50 machines do more the longer their queues are, so a gateway stops
   being strict when its admissions fall under 90% of their best in this overload.
@@ -63,11 +65,11 @@ In the model of `admission/tests.rs`, 2,048 connections use eight owners. One of
 | They are prompt while the gateway's own line is empty | 38,600 | 0.15 s | |
 
 The last three rows are of the second 15 s. The first 15 s begin with a queue of 4 s at that owner, and end with 18,400.
-That last rule holds only up to 512 waiters. Without the bound, 3,000 inserting through one starved node (`tests/promises/run.py --mix mob`) saved 1,140 rows, against 4,055 with the old build beside it.
+That last rule holds only up to 512 waiters. Without the bound, 3,000 inserting through one starved node (`tests/promises/run.py --mix mob`) saved 1,140 rows, against 4,055 with the old build beside it. With it, one shorter run saved 11,537 against 7,004.
 
 ## What stands in the way
 
 - **Refusals take an eighth of the link.** To tell 3,000 connections within a second takes 470 refusals a second at each gateway, of about four packets each. Short queues cost about as much again as the acknowledgements that they save.
-  So the lab passes only in part, and by chance. `TCP_QUICKACK` off after a refusal should save one of the four, or 3% of the link; that is argued.
+  So the lab's 90% and its 200 ms pull against each other, and no run met both at both loads. `TCP_QUICKACK` off after a refusal should save one of the four, or 3% of the link; that is argued.
 - A pool of under 128 at a gateway is never refused, so it still runs dry behind an ill owner until that is [set aside](../docs/slow-nodes.md).
 - An owner's line whose first probes meet a long queue takes that for its path, and its size swings for some ten seconds.
