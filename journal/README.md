@@ -43,6 +43,6 @@ These entries overrule each other in places. This is what stands.
 | Transactions | [true-errors](true-errors.md), [serializable-reads](serializable-reads.md), [sequences](sequences.md), [write-rounds](write-rounds.md), [rights](rights.md), [diagnosis](diagnosis.md), [rounds-of-orders](rounds-of-orders.md), [reads-by-index](reads-by-index.md), [cheap-prepares](cheap-prepares.md), [shared-writes-and-values](shared-writes-and-values.md) |
 | Membership and time | [failure-detection](failure-detection.md), [detours](detours.md), [lost-packets](lost-packets.md), [slow-or-dead](slow-or-dead.md), [no-spiral](no-spiral.md), [voters-that-distrust-their-disks](voters-that-distrust-their-disks.md), [removal](removal.md), [accepting-a-loss](accepting-a-loss.md), [three-returned-disks](three-returned-disks.md), [cluster-identity](cluster-identity.md), [cluster-time](cluster-time.md), [healthy-paths](healthy-paths.md), [rolling-upgrades](rolling-upgrades.md), [zones](zones.md), [a-lost-zone](a-lost-zone.md), [slow-nodes](slow-nodes.md), [slow-links](slow-links.md), [packets](packets.md), [renewals-beside-ill-machines](renewals-beside-ill-machines.md), [many-founders](many-founders.md), [replacing-secrets](replacing-secrets.md) |
 | Storage | [format-6](format-6.md), [cold-tablets](cold-tablets.md), [size-measured](size-measured.md), [row-encoding](row-encoding.md), [row-versions](row-versions.md), [snapshots-by-node](snapshots-by-node.md), [segment-layout](segment-layout.md), [shared-segment-repair](shared-segment-repair.md), [scrubbing-journals](scrubbing-journals.md), [scrub-period](scrub-period.md), [full-disks](full-disks.md), [bulk-load](bulk-load.md), [parallel-copy](parallel-copy.md), [backup](backup.md), [parallel-backups](parallel-backups.md), [archive-at-scale](archive-at-scale.md), [change-feed](change-feed.md), [placement](placement.md), [quiet-compaction](quiet-compaction.md), [slow-stores](slow-stores.md) |
-| SQL | [grammar](grammar.md), [replication](replication.md), [leases-for-pools](leases-for-pools.md), [time-zones](time-zones.md), [unicode-case](unicode-case.md), [one-front-end](one-front-end.md), [definitions](definitions.md), [catalog](catalog.md), [catalog-format](catalog-format.md), [pg-dump](pg-dump.md), [index-builds](index-builds.md), [migrations-beside-leases](migrations-beside-leases.md), [postgresql-values](postgresql-values.md), [values-or-refusal](values-or-refusal.md), [foreign-keys](foreign-keys.md), [key-shares](key-shares.md), [user-types](user-types.md), [routines](routines.md), [call-order](call-order.md), [statement-scope](statement-scope.md), [triggers](triggers.md), [notifications](notifications.md), [schemas](schemas.md), [temporary-tables](temporary-tables.md), [merge](merge.md) |
+| SQL | [grammar](grammar.md), [replication](replication.md), [leases-for-pools](leases-for-pools.md), [time-zones](time-zones.md), [unicode-case](unicode-case.md), [one-front-end](one-front-end.md), [definitions](definitions.md), [catalog](catalog.md), [catalog-format](catalog-format.md), [pg-dump](pg-dump.md), [index-builds](index-builds.md), [migrations-beside-leases](migrations-beside-leases.md), [columns-without-a-lock](columns-without-a-lock.md), [postgresql-values](postgresql-values.md), [values-or-refusal](values-or-refusal.md), [foreign-keys](foreign-keys.md), [key-shares](key-shares.md), [user-types](user-types.md), [routines](routines.md), [call-order](call-order.md), [statement-scope](statement-scope.md), [triggers](triggers.md), [notifications](notifications.md), [schemas](schemas.md), [temporary-tables](temporary-tables.md), [merge](merge.md) |
 | Queries | [query-planner](query-planner.md), [joins-in-place](joins-in-place.md), [fair-shares](fair-shares.md), [queued-shuffles](queued-shuffles.md), [operators-on-columns](operators-on-columns.md), [reused-rows](reused-rows.md), [scans-by-tablets](scans-by-tablets.md), [queries-outlast-workers](queries-outlast-workers.md), [lookups-by-trial](lookups-by-trial.md), [query-exchange](query-exchange.md), [copies-in-plans](copies-in-plans.md), [quadratic-operators](quadratic-operators.md), [memory-budget](memory-budget.md), [key-ranges](key-ranges.md), [quadratic-subqueries](quadratic-subqueries.md) |
 | Checking | [simulator](simulator.md), [invariants](invariants.md), [generated-tests](generated-tests.md), [test-of-size](test-of-size.md), [changed-tests](changed-tests.md), [loosened-tests](loosened-tests.md), [full-check](full-check.md), [outside-check](outside-check.md), [large-clusters](large-clusters.md), [separate-machines](separate-machines.md), [many-machines-again](many-machines-again.md), [earlier-scale-figures](earlier-scale-figures.md) |
