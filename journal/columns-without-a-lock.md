@@ -1,8 +1,5 @@
 # New columns without a lock
 
-**This describes a prototype, which is not in the program.** `ADD COLUMN` still leases the table. One flaw was found too late to check its fix: nodes also kept the old definition after a change that had leased the table,
-so a block that was bound to fail with `40001` could get `42703` instead. The files and tests that are named below belong to the prototype.
-
 ## The problem
 
 On 50 machines with 5,300 tablets, `ADD COLUMN` took 1.5 to 7.6 s, and the table's writers waited meanwhile. The goal was 200 ms.

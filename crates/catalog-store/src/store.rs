@@ -4,6 +4,8 @@
 //! looked up afresh, and a table's tablets refuse a plan made for another version. But nothing would refuse an
 //! old index, sequence, view or privilege, so only a copy that was checked lately is used (`sql/src/session/rights.rs`).
 
+mod narrower;
+
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,6 +19,7 @@ use lg_types::{KeyRange, Mode, Result, Span, error};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use self::narrower::Narrower;
 use crate::changes::{Update, read_since, read_version, save};
 use crate::format::{self, FORMAT};
 use crate::older::Upgrade;
@@ -33,7 +36,20 @@ pub const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Known<Plans> {
     pub catalog: Arc<Catalog>,
     pub plans: Plans,
+    narrower: Option<Narrower>,
     spell: Arc<Spell<Plans>>,
+}
+
+impl<Plans> Known<Plans> {
+    /// The catalog for `txn`. If a table has gained columns since that took leases there, it goes on without them.
+    pub fn catalog_for(&self, txn: &lg_txn::Session) -> &Arc<Catalog> {
+        match &self.narrower {
+            Some(Narrower { table, catalog }) if txn.bound_version(table.id) == Some(table.version) => {
+                catalog
+            }
+            _ => &self.catalog,
+        }
+    }
 }
 
 pub struct Store<Plans> {
@@ -53,7 +69,8 @@ impl<Plans: Default + Send + Sync + 'static> Store<Plans> {
         let ((checked, in_use, marked), trust) = (Default::default(), Trust::none());
         let store = Arc::new_cyclic(|store| {
             let (catalog, spell) = (Arc::new(Catalog::initial()), Arc::new(Spell::new(store.clone())));
-            let known = ArcSwap::from_pointee(Known { catalog, plans: Plans::default(), spell });
+            let known =
+                ArcSwap::from_pointee(Known { catalog, plans: Plans::default(), narrower: None, spell });
             Store { gateway, upgrade, known, checked, in_use, marked, trust }
         });
         let converter = store.clone();
@@ -147,7 +164,14 @@ impl<Plans: Default + Send + Sync + 'static> Store<Plans> {
                 if clock.latest() >= self.trust.expiry() && rights_differ(&old, &catalog) {
                     spell = Arc::new(spell.next());
                 }
-                self.known.store(Arc::new(Known { catalog, plans: Plans::default(), spell: spell.clone() }));
+                let narrower = Narrower::of(&catalog, &old, self.known().narrower.as_ref())
+                    .filter(|own| self.gateway.may_offer_layout(own.table.id));
+                self.known.store(Arc::new(Known {
+                    catalog,
+                    plans: Plans::default(),
+                    narrower,
+                    spell: spell.clone(),
+                }));
             }
             spell.extend_to(time);
             *checked = Some(began);

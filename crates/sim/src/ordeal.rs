@@ -41,6 +41,8 @@ pub enum Ordeal {
     Upgrade,
     /// Nodes are drained and tablets split and merged, and no snapshot may be lost
     Reshaping,
+    /// Under the mixed faults, a table gains columns while clients with old and new plans write to it
+    Columns,
     /// One zone fails and returns, and then another, while the clients of a third go on
     ZoneLoss,
 }
@@ -70,7 +72,9 @@ impl Ordeal {
             Ordeal::ZoneLoss => zone_loss(world, workload, served[0]),
             Ordeal::Placement => crate::placement::ordeal(world, workload),
             Ordeal::SlowNode => crate::slow_node::ordeal(world, workload, &served),
-            Ordeal::Upgrade | Ordeal::Reshaping => unreachable!("these run as the mixed faults do"),
+            Ordeal::Upgrade | Ordeal::Reshaping | Ordeal::Columns => {
+                unreachable!("these run as the mixed faults do")
+            }
         }
     }
 }

@@ -52,6 +52,7 @@ struct Run {
     dead: Vec<NodeId>,
     zones_wiped: usize,
     copies_compared: usize,
+    adds_columns: bool,
 }
 
 pub fn run(seed: u64, ordeal: Option<Ordeal>, has_zones: bool) -> Report {
@@ -64,7 +65,8 @@ pub fn run(seed: u64, ordeal: Option<Ordeal>, has_zones: bool) -> Report {
     world.sizes.bears_no_queue = ordeal.is_none() && seed % 2 == 1;
     let is_upgrade = ordeal == Some(Ordeal::Upgrade);
     let is_reshaping = ordeal == Some(Ordeal::Reshaping);
-    let ordeal = ordeal.filter(|_| !is_upgrade && !is_reshaping);
+    let adds_columns = ordeal == Some(Ordeal::Columns);
+    let ordeal = ordeal.filter(|_| !is_upgrade && !is_reshaping && !adds_columns);
     let mut run = Run {
         upgrade: if is_upgrade { Upgrade::draw(&mut world) } else { Upgrade::default() },
         faults: Faults::draw(&mut world, ordeal.is_some() || is_reshaping),
@@ -73,8 +75,9 @@ pub fn run(seed: u64, ordeal: Option<Ordeal>, has_zones: bool) -> Report {
         dead: Vec::new(),
         zones_wiped: 0,
         copies_compared: 0,
+        adds_columns,
     };
-    run.faults.enabled.extend(PLANNED.iter().filter(|_| is_reshaping));
+    run.faults.enabled.extend(PLANNED.iter().filter(|_| is_reshaping || adds_columns));
     tracing::info!(
         "{} nodes; faults {:?}; victims {:?}",
         run.world.sizes.nodes,
@@ -170,7 +173,8 @@ impl Run {
             .is_some_and(|process| process.has_joined() && !std::mem::replace(&mut process.has_clients, true))
         {
             let loader = self.faults.loaders.contains(&node).then_some(Temper::Loader);
-            for temper in [Temper::Patient, Temper::Impatient, Temper::Reader].into_iter().chain(loader) {
+            let others = loader.into_iter().chain(self.adds_columns.then_some(Temper::Migrator));
+            for temper in [Temper::Patient, Temper::Impatient, Temper::Reader].into_iter().chain(others) {
                 let seed = self.world.rng.u64(..);
                 self.clients
                     .extend(self.world.spawn(node, |services| workload.client(services, seed).run(temper)));

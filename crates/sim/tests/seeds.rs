@@ -64,6 +64,11 @@ fn drains_splits_and_merges_lose_no_snapshot() {
 }
 
 #[test]
+fn new_columns_keep_their_values_beside_old_plans() {
+    simulate(&["run", "--count", "12", "--ordeal", "columns"]);
+}
+
+#[test]
 fn a_partial_partition_settles_and_mends() {
     simulate(&["run", "--count", "8", "--ordeal", "partial-partition"]);
 }

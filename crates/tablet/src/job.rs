@@ -88,6 +88,8 @@ pub struct Progress {
     pub undecided_since: Option<Duration>,
     /// See [`Lock::passes_table_locks`](crate::protocol::Lock::passes_table_locks).
     pub passes_table_locks: bool,
+    /// The version that it names is, as of this step, only an [`Offer`](crate::protocol::Offer).
+    pub names_offer: bool,
     /// See [`LockUnchanged`](crate::protocol::LockUnchanged).
     pub snapshot: Option<Timestamp>,
     pub throttled_since: Option<Instant>,
@@ -206,7 +208,11 @@ impl<O: Serve, R: FnOnce(Result<O::Answer, Refusal>) + Send> Call<O, R> {
         if let Some(error) = self.progress.failure.take() {
             return Err(error.into());
         }
-        tablet.check_layout(self.layout)?;
+        self.progress.names_offer = tablet.is_offered(self.layout);
+        if !self.progress.names_offer {
+            // It no longer waits for a lease, and a deadline that has passed would wake it without end.
+            tablet.check_layout(self.layout).inspect_err(|_| self.progress.deadline = None)?;
+        }
         self.await_memory(tablet)?;
         self.op.step(tablet, &mut self.progress)
     }

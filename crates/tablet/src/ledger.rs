@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::arrivals::Expected;
 use crate::participants::{self, Participants};
-use crate::protocol::{Applied, LOAD_TERM, Once, Settled};
+use crate::protocol::{Applied, LOAD_TERM, Offer, Once, Settled};
 use crate::record::Entry;
 
 /// A gateway that has been silent for this long is taken to have given up on all its requests.
@@ -48,9 +48,11 @@ pub struct Ledger {
     /// Its table is about to be dropped, after which others would take a vote here for a refusal.
     pub retired: bool,
     gateways: BTreeMap<NodeId, Gateway>,
-    /// A checkpoint has these in [`Ledger::load_entries`].
+    /// A checkpoint has this and the next in [`Ledger::load_entries`].
     #[serde(skip)]
     pub expected: BTreeMap<LoadId, Expected>,
+    #[serde(skip)]
+    pub offer: Option<Arc<Offer>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -174,6 +176,7 @@ impl Ledger {
             Entry::Grant(token, lease) => drop(self.leases.insert(token, lease)),
             Entry::Use(token, user) => self.leases.get_mut(&token)?.user = user,
             Entry::Retire => self.retired = true,
+            Entry::Offer(offer) => self.offer = Some(offer),
             Entry::Expect(load, since) => {
                 self.expected.insert(load, Expected { since, heard: Duration::ZERO, witness: None });
             }
@@ -188,7 +191,8 @@ impl Ledger {
     pub fn load_entries(&self) -> impl Iterator<Item = Entry<'static>> {
         let prepared = self.prepared.iter().filter(|(_, open)| !open.loads.is_empty());
         let expected = self.expected.iter().map(|(&id, load)| Entry::Expect(id, load.since));
-        expected.chain(prepared.map(|(&id, open)| Entry::Loads(id, open.loads.clone())))
+        let loads = prepared.map(|(&id, open)| Entry::Loads(id, open.loads.clone()));
+        expected.chain(loads).chain(self.offer.clone().map(Entry::Offer))
     }
 
     pub fn prepared_loads(&self) -> impl Iterator<Item = &Loaded> {
@@ -278,6 +282,7 @@ impl Ledger {
             committed: self.committed.clone(),
             gateways: self.gateways.clone(),
             expected: self.expected.clone(),
+            offer: self.offer.clone(),
             ..*self
         };
         part.gateways.values_mut().for_each(|gateway| gateway.heard = Duration::ZERO);
@@ -306,6 +311,7 @@ impl Ledger {
     /// Adds a neighbour's. Neither has a prepare, or a lease that reaches into the other.
     pub fn absorb(&mut self, other: Ledger) {
         self.ceiling = self.ceiling.max(other.ceiling);
+        self.offer = self.offer.take().into_iter().chain(other.offer).max_by_key(|offer| offer.at);
         self.leases.extend(other.leases);
         for (id, (at, mut listed)) in other.committed {
             // Where there is a hub, their lists differ.
@@ -342,7 +348,7 @@ impl Ledger {
         // A prepared transaction may commit at another participant's time.
         self.ceiling = self.ceiling.max(batch.at);
         if let Some(layout) = &batch.layout {
-            self.layout = Some(layout.clone());
+            (self.layout, self.offer) = (Some(layout.clone()), None);
         }
         batch
     }

@@ -50,8 +50,8 @@ pub struct Request<O> {
     /// An owner serves only its own epoch, and holds a request while it is still opening that epoch.
     pub epoch: Epoch,
     pub clock: Timestamp,
-    /// The layout version that the sender planned with, if it matters. Any other fails with
-    /// `STALE_PLAN`, also when the layout changed while the request waited.
+    /// The layout version that the sender planned with, if it matters. It fails with `STALE_PLAN` unless the tablet has that
+    /// or an [`Offer`] of it, also when the layout changed while the request waited.
     pub layout: Option<u32>,
     /// How long ago its first copy was sent, whose place in line it takes. Gateways' clocks differ too much to say when.
     pub waited: Option<Duration>,
@@ -168,6 +168,8 @@ ops! {
     0x435 AwaitTurn => (),
     0x4e0 Drain => bool,
     0x4e1 LockBriefly => Option<Locked>,
+    0x4e6 Offer => (),
+    0x4e7 TakeOffer => (),
     0x436 BarReaders => (),
     0x437 AreReadersBarred => Option<Bar>,
     0x438 NoteTableLock => (),
@@ -428,6 +430,23 @@ pub struct Drain {
 /// The [`Lock`] that follows a [`Drain`], with a short wait. `None` if that was too short, and it has only its place.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LockBriefly(pub Lock);
+
+/// The layout that the table will have if a change of the catalog commits. It only appends columns to the version that the
+/// request names. From then on the tablet serves both versions, until it [takes](TakeOffer) this one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Offer {
+    pub layout: Layout,
+    /// Changes that have failed may have offered the same version. The one that can still commit has the latest time.
+    pub at: Timestamp,
+}
+
+impl Offer {
+    pub const SINCE: lg_types::release::Version = 7;
+}
+
+/// Its request names an [`Offer`] that has committed. From then on the tablet refuses the version before.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TakeOffer;
 
 /// Asks a table's first tablet whether a lock on the table, held or awaited, has been in the way of `mode` after `since`.
 /// A lease on all of its rows is no such lock.

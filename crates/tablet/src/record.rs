@@ -20,6 +20,7 @@ pub use self::listed::Listed;
 pub use self::manifests::Bases;
 use crate::key_history::KeyHistory;
 use crate::ledger::{Batch, Lease, Ledger, Outcome, Prepared};
+use crate::protocol::Offer;
 use crate::snapshots::{Carried, Kept};
 
 /// Each version has only added to the one before.
@@ -103,6 +104,8 @@ pub enum Entry<'a> {
     KeepEdit(Timestamp, Duration, Box<ManifestEdit>),
     /// Those of the next prepare in this record, whose own list is then empty.
     Participants(Listed),
+    /// It lasts until the next offer or layout.
+    Offer(Arc<Offer>),
 }
 
 impl Entry<'_> {

@@ -54,8 +54,10 @@ impl Gateway {
 }
 
 fn route(table: TableId, footprint: &Footprint) -> Route {
-    // The transaction's own leases keep the layout from changing, so it needs no check. Explicit ones do not.
-    let is_checked = footprint.relied_on_plan().is_some() && footprint.layout.is_none();
+    // The transaction's own leases keep its rows as it has planned for them, so it needs no check. Explicit ones do not.
+    // Only by the version can a tablet tell whether a load has columns that are just on offer.
+    let is_checked =
+        (footprint.relied_on_plan().is_some() || !footprint.loads.is_empty()) && footprint.layout.is_none();
     let planned = Table { id: table, version: footprint.bound_version().filter(|_| is_checked) };
     Route::saving(footprint.owed.as_ref().map_or(planned, |owed| owed.table))
 }

@@ -27,9 +27,19 @@ impl Gateway {
 
     /// Waits for whatever has kept a change out of `table` since before `time`. It stands in no line, and so holds up nobody.
     pub async fn outlast_rivals(&self, table: TableId, time: Timestamp) -> Result<()> {
+        self.outlast_rivals_pausing(table, time, PAUSE).await
+    }
+
+    /// The same, with this `pause` before each look.
+    pub async fn outlast_rivals_pausing(
+        &self,
+        table: TableId,
+        time: Timestamp,
+        pause: Duration,
+    ) -> Result<()> {
         let mut busy = vec![KeyRange::default()];
         while !busy.is_empty() {
-            sleep(PAUSE).await;
+            sleep(pause).await;
             let look = OutlineLeases { lists_explicit: !self.passes_explicit_leases() };
             let asks = busy.iter().map(|keys| self.ask_all(Table::system(table), keys, look.clone()));
             let outlines = try_join_all(Vec::from_iter(asks)).await?.into_iter().flatten();

@@ -17,7 +17,7 @@ use crate::{Table, Unsaved};
 
 #[derive(Default)]
 pub(crate) struct Footprint {
-    /// The layout version that a lease was granted under. It cannot change while that lease is held.
+    /// The layout version that a lease was granted under. While that is held, the table can only gain columns.
     pub version: Option<u32>,
     pub keys: FewMap<Key, HeldKey>,
     /// By mode and first key. None covers another of its mode.

@@ -39,6 +39,7 @@ mod local;
 mod lock;
 mod named;
 pub mod news;
+mod offer;
 mod once;
 mod one_key;
 mod outwait;

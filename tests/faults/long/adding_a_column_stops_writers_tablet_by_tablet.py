@@ -33,7 +33,7 @@ async def main():
         for n in range(3):
             await asyncio.sleep(1)
             waits.clear()
-            if (got := await ask(c, 2, f"ALTER TABLE t ADD COLUMN x{n} int", 10)) != []:
+            if (got := await ask(c, 2, f"BEGIN; ALTER TABLE t ADD COLUMN x{n} int; COMMIT", 10)) != []:
                 return verdict(f"a new column on {tablets} tablets", got, False)
             await asyncio.sleep(0.5)
             longest.append(round(max(waits), 2))

@@ -30,7 +30,7 @@ async def main():
             await asyncio.sleep(2)
             counts.append((await ask(c, 1, "SELECT count(*) FROM leasegrid.tablets WHERE table_name = 't'"))[0][0])
         before, disk, began = memory(c), written(c), time.monotonic()
-        alter = asyncio.ensure_future(ask(c, 1, "ALTER TABLE t ADD COLUMN z int", 40))
+        alter = asyncio.ensure_future(ask(c, 1, "BEGIN; ALTER TABLE t ADD COLUMN z int; COMMIT", 40))
         peak = dict(before)
         while not alter.done() and written(c) - disk < 3000 and max(peak.values()) < CAP:
             peak.update({i: max(mib, peak[i]) for i, mib in memory(c).items()})

@@ -1,5 +1,6 @@
 //! Clients. Each runs on a node, through that node's gateway, and dies with it.
 
+mod columns;
 mod feed;
 mod leases;
 mod loads;
@@ -53,6 +54,7 @@ struct Shared {
     /// A table whose rows are only locked.
     locked: Option<TableId>,
     loads: loads::Loads,
+    columns: columns::Columns,
     feeds: feed::Feeds,
 }
 
@@ -67,6 +69,8 @@ pub enum Temper {
     Reader,
     /// Runs bulk loads, and erases and reads their rows.
     Loader,
+    /// Adds columns to a table of counters, and counts in it.
+    Migrator,
     /// Holds nothing and never thinks, so that only the cluster can keep it waiting.
     Steady,
 }
@@ -139,6 +143,7 @@ impl Client {
                 Temper::Impatient => drop(timeout(limit, self.do_something()).await),
                 Temper::Reader => drop(timeout(limit / 4, self.read(register, None)).await),
                 Temper::Loader => self.load().await,
+                Temper::Migrator => drop(timeout(4 * limit, self.count_or_migrate()).await),
                 Temper::Steady if self.rng.u8(..4) == 0 => drop(self.snapshot().await),
                 Temper::Steady => self.apply(register - i64::from(table::roams(register)), None).await,
             }
@@ -171,6 +176,7 @@ impl Client {
     pub async fn conclude(mut self) -> Option<OpId> {
         let op = self.workload.history.begin(Kind::ReadLoads, &[], None);
         let result = self.check_loads().await.and(self.workload.check_feeds(&self.services).await);
+        let result = result.and(self.check_counters().await);
         self.finish(op, result).await.then_some(())?;
         self.transfer(&self.workload.shape.all(), None, None).await.then_some(())?;
         self.snapshot().await

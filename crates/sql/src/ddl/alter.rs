@@ -1,5 +1,7 @@
 //! `ALTER TABLE`. Most changes touch only the definition; a new key, and most new column types, copy the rows.
 
+mod widen;
+
 use lg_catalog::{Catalog, FullName, Index, ROW_ID, Switch, Table};
 use lg_syntax::ast::{self, ColumnChange, TableChange as Change};
 use lg_types::{Error, Result, error};
@@ -52,6 +54,9 @@ impl Editor<'_> {
             let mut table = Table::clone(table);
             self.validate_constraint(&mut table, constraint).await?;
             self.catalog.put(table);
+            return Ok(());
+        }
+        if Box::pin(self.widen(name, changes)).await? {
             return Ok(());
         }
         let mut ordered = Vec::from_iter(changes.iter().map(|change| (Pass::of(change, changes), change)));

@@ -105,6 +105,6 @@ impl Editor<'_> {
     }
 }
 
-fn timed_out() -> Error {
+pub(super) fn timed_out() -> Error {
     error!(LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout")
 }

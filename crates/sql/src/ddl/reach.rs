@@ -49,7 +49,11 @@ impl Editor<'_> {
         })
     }
 
-    fn is_written_to_rows(&mut self, table: &Table, column: &ast::ColumnDefinition) -> Result<bool> {
+    pub(super) fn is_written_to_rows(
+        &mut self,
+        table: &Table,
+        column: &ast::ColumnDefinition,
+    ) -> Result<bool> {
         let is_computed =
             |option: &_| matches!(option, ColumnOption::Identity(_) | ColumnOption::Generated(_));
         // Trying one of these would make its sequence.

@@ -29,8 +29,12 @@ impl Executor<'_> {
             (self.attempt.has_defined, self.attempt.level_for_code) =
                 (true, Some(self.session.transaction.level));
         }
-        let output = watch.over(self.checked_utility(command)).await?;
+        let output = watch.over(self.checked_utility(command)).await;
+        let (widened, output) = (self.session.widened.take(), output?);
         self.end(None, &output, watch).await?;
+        if let Some(table) = widened {
+            self.session.node.settle_columns(table).await?;
+        }
         if unit == Unit::Change && !self.attempt.alone {
             // Not before it, since a table's copy must have all that was saved while it waited for the table.
             watch.over(self.session.fix_snapshot()).await?;

@@ -68,6 +68,8 @@ pub struct Session {
     pub granted: granted::Granted,
     /// The catalog that its role and `leased` were last checked against.
     followed: Weak<Catalog>,
+    /// The table to which the running statement has offered new columns, with its new version.
+    pub widened: Option<lg_txn::Table>,
     pub leased: leased::LeasedTables,
     pub statements: prepared::Prepared,
     pub portals: Portals,
@@ -109,6 +111,7 @@ impl Session {
             sequences: Sequences::default(),
             granted: Default::default(),
             followed: Weak::new(),
+            widened: None,
             leased: Default::default(),
             statements: Default::default(),
             portals: Portals::default(),
@@ -170,7 +173,9 @@ impl Session {
     }
 
     pub fn catalog(&self) -> Arc<Catalog> {
-        self.transaction.catalog().map_or_else(|| self.node.store.known().catalog.clone(), Arc::clone)
+        self.transaction
+            .catalog()
+            .map_or_else(|| self.node.store.known().catalog_for(&self.txn).clone(), Arc::clone)
     }
 
     /// The database whose names it uses. Only a superuser can choose another, or `None` for all.
@@ -207,9 +212,10 @@ impl Session {
 
     /// Whether `catalog` is the one that [`Session::catalog`] returns.
     pub fn plans_from(&self, catalog: &Arc<Catalog>) -> bool {
-        self.transaction
-            .catalog()
-            .map_or_else(|| self.node.store.is_current(catalog), |own| Arc::ptr_eq(own, catalog))
+        self.transaction.catalog().map_or_else(
+            || Arc::ptr_eq(self.node.store.known().catalog_for(&self.txn), catalog),
+            |own| Arc::ptr_eq(own, catalog),
+        )
     }
 
     pub fn has_followed(&self, catalog: &Arc<Catalog>) -> bool {
@@ -249,7 +255,18 @@ impl Session {
         } else {
             self.node.confirm_catalog().await?;
         }
-        Ok(!self.node.store.is_current(catalog))
+        let is_outdated = !self.plans_from(catalog);
+        // The transaction ends with the columns that it began with, and its next try may have this one.
+        if !is_outdated
+            && !self.node.store.is_current(catalog)
+            && error.state == lg_types::SqlState::UNDEFINED_COLUMN
+        {
+            return Err(lg_types::error!(
+                SERIALIZATION_FAILURE,
+                "a table has gained columns since this transaction began"
+            ));
+        }
+        Ok(is_outdated)
     }
 
     /// Finds something in the catalog, or else in a fresh copy.

@@ -9,9 +9,9 @@ use lg_log::Fence;
 use lg_types::{Error, Key, Mode, Span, Timestamp, TxnId, invariant};
 use lg_value::{Action, Row, Write};
 
+use super::Want;
 use super::permit::Writing;
 use super::read::ready;
-use super::{Want, no_layout};
 use crate::job::{After, Progress, Serve, Step};
 use crate::ledger::{Batch, Outcome};
 use crate::protocol::{Applied, Apply, Once};
@@ -35,16 +35,23 @@ impl Apply {
     }
 
     /// Computes on `ride`, and logs the answer.
-    fn compute(&self, tablet: &mut Tablet, ride: &mut Ride, at: Timestamp) -> Step<Applied> {
+    fn compute(
+        &self,
+        tablet: &mut Tablet,
+        ride: &mut Ride,
+        at: Timestamp,
+        progress: &Progress,
+    ) -> Step<Applied> {
         tablet.check_not_overtaken(self.relies_since)?;
-        let layout = tablet.ledger.layout.as_ref().ok_or_else(no_layout)?;
+        let layout = tablet.layout_for(progress)?;
         let outcome = invariant::contain(|| self.change.run_at_owner(layout, ride.row.as_ref()))
             .ok_or_else(|| Error::internal("an expression panicked; see the log of its row's owner"))??;
         let affected = outcome.write != Write::Nothing;
         if affected {
             let writing = Writing { adds: matches!(outcome.write, Write::Put(_)), sets_layout: false };
             tablet.permit(ride.leader, std::slice::from_ref(&ride.fence), writing)?;
-            let row = if let Write::Put(row) = outcome.write { Some(row) } else { None };
+            let mut row = if let Write::Put(row) = outcome.write { Some(row) } else { None };
+            tablet.fit_to_layout(row.iter_mut())?;
             ride.versions.extend(tablet.rows.keeps_changes().then(|| (at, row.clone())));
             ride.refills |= ride.changed && ride.row.is_none();
             (ride.row, ride.changed) = (row, true);
@@ -58,7 +65,7 @@ impl Apply {
             return Ok(false);
         }
         let row = ready(tablet.rows.get(&self.key, None, progress.fetched.as_deref())?)?.row;
-        let layout = tablet.ledger.layout.as_ref().ok_or_else(no_layout)?;
+        let layout = tablet.layout_for(progress)?;
         Ok(invariant::contain(|| self.change.misses(layout, row.as_ref())).unwrap_or(true))
     }
 
@@ -123,7 +130,7 @@ impl Serve for Apply {
         let at = tablet.issue()?;
         tablet.enter(txn, progress, at)?;
         if let Some(mut ride) = tablet.ride.take() {
-            let applied = self.compute(tablet, &mut ride, at);
+            let applied = self.compute(tablet, &mut ride, at, progress);
             tablet.ride = Some(ride);
             tablet.free(holder, false);
             return Ok((applied?, After::Saved));
@@ -149,7 +156,7 @@ impl Serve for Apply {
         let row = ready(tablet.rows.get(&self.key, None, progress.fetched.as_deref())?)?.row;
         let mut ride =
             Ride { leader: holder, fence, row, changed: false, refills: false, versions: Vec::new() };
-        let applied = self.compute(tablet, &mut ride, at)?;
+        let applied = self.compute(tablet, &mut ride, at, progress)?;
         tablet.locks.set_term(holder, Term::Pinned { at, prepared: false });
         if self.under.is_none() {
             ride = tablet.take_riders(&self.key, ride);

@@ -70,7 +70,11 @@ impl Tablet {
         let holder = Holder::Txn(txn);
         let at = self.issue()?;
         let since = self.enter(txn, progress, at)?;
-        let slice = first_slice(&writes.rows[progress.cursor..]);
+        let slice = progress.cursor..progress.cursor + first_slice(&writes.rows[progress.cursor..]).len();
+        if writes.layout.is_none() {
+            self.fit_to_layout(writes.rows[slice.clone()].iter_mut().flat_map(|(_, row)| row))?;
+        }
+        let slice = &writes.rows[slice];
         let last_slice = progress.cursor + slice.len() == writes.rows.len();
         if last_slice && !writes.is_empty() {
             self.await_room(Tablet::has_room_to_write, progress)?;
@@ -124,6 +128,8 @@ impl Tablet {
                 return Err(Error::internal("a load came without a prepare").into());
             }
             progress.load_fences = self.admit_loads(holder, writes)?;
+            // Its segments have every column of its plan.
+            self.take_offer_if_named(progress);
         }
         self.locks.set_term(holder, Term::Pinned { at, prepared });
         self.rekeying.extend(writes.rekeys.then_some(holder));

@@ -11,6 +11,7 @@ mod inspect;
 mod load;
 mod lock;
 mod named;
+mod offer;
 mod permit;
 mod read;
 mod skip;

@@ -10,7 +10,7 @@ use lg_rows::{Read as Cached, Version};
 use lg_types::{Error, Key, KeyRange, Span, Timestamp, Token, TxnId};
 use lg_value::{Row, Value};
 
-use super::{Want, check_count, no_layout};
+use super::{Want, check_count};
 use crate::job::{After, Need, Progress, Serve, Step};
 use crate::ledger::Batch;
 use crate::protocol::{Glance, LockFirst, Locked, MAX_SPANS, Page, Sift, Wait, Window};
@@ -85,13 +85,20 @@ impl Serve for Glance {
 
 impl LockFirst {
     /// Whether the candidate is worth leasing.
-    fn is_unchanged(&self, tablet: &Tablet, key: &Key, values: &[Value], arrived: Timestamp) -> Step<bool> {
+    fn is_unchanged(
+        &self,
+        tablet: &Tablet,
+        key: &Key,
+        values: &[Value],
+        arrived: Timestamp,
+        progress: &Progress,
+    ) -> Step<bool> {
         let span = Span::Key(key.clone());
         // Nobody else can have changed a row that it keeps, and the values may be unsaved ones of its own.
         if tablet.locks.keeps_rows(Holder::Txn(self.txn), &span) {
             return Ok(true);
         }
-        let layout = tablet.ledger.layout.as_ref().ok_or_else(no_layout)?;
+        let layout = tablet.layout_for(progress)?;
         if self.columns.iter().any(|&column| column >= layout.columns.len()) {
             return Err(Error::internal("a candidate has a column that its table lacks").into());
         }
@@ -127,7 +134,7 @@ impl Serve for LockFirst {
             let span = Span::Key(key.clone());
             tablet.check_inside(std::iter::once(&span))?;
             let is_own = tablet.locks.claim_on(Holder::Txn(self.txn), &span, self.mode).is_some();
-            let is_wanted = !is_own && self.is_unchanged(tablet, key, values, arrived)?;
+            let is_wanted = !is_own && self.is_unchanged(tablet, key, values, arrived, progress)?;
             if is_wanted {
                 tablet.await_decisions(want, &span, progress)?;
                 // A deadline that has passed would keep waking the wait for a later candidate.
@@ -173,7 +180,7 @@ impl Serve for LockFirst {
 impl Serve for Sift {
     type Answer = Vec<bool>;
 
-    fn step(&mut self, tablet: &mut Tablet, _: &mut Progress) -> Step<(Vec<bool>, After)> {
+    fn step(&mut self, tablet: &mut Tablet, progress: &mut Progress) -> Step<(Vec<bool>, After)> {
         let Sift(first @ LockFirst { txn, mode, candidates, .. }) = &*self;
         check_count(candidates.len(), MAX_SPANS)?;
         let (own, fresh) = (Holder::Txn(*txn), tablet.host.clock.now());
@@ -183,7 +190,7 @@ impl Serve for Sift {
             tablet.check_inside(std::iter::once(&span))?;
             if tablet.locks.claim_on(own, &span, *mode).is_some() {
                 return Ok(true);
-            } else if !first.is_unchanged(tablet, key, values, fresh)? {
+            } else if !first.is_unchanged(tablet, key, values, fresh, progress)? {
                 return Ok(false);
             }
             tablet.await_decisions(want, &span, &mut Progress::default())?;

@@ -118,7 +118,7 @@ impl Node {
         serve!(Unpin Count CountOnce AcquireRow FindNamed LockNamed AreLive RenewAll ReleaseLocal Convert GiveUp);
         serve!(WaitsAmong Obstacles Untangle Reserve Glance LockFirst GiveBack Watch BarWatchers KeyWrites Claimants);
         serve!(Expect StopExpecting LockGaps KeepChanges PlanChanges OutlineLeases Measure AdmitSharers);
-        serve!(Sift LockUnchanged NarrowRead Peek IsTableLocked);
+        serve!(Sift LockUnchanged NarrowRead Peek IsTableLocked Offer TakeOffer);
         serve!(NodeNow FreshRead Changed AwaitTurn Drain LockBriefly BarReaders AreReadersBarred NoteTableLock);
         self.serve_renewals::<Renew>(|renew| renew, |live| live);
         self.serve_renewals::<RenewSoon>(|soon| &soon.renew, |live| Renewed { live, is_confirmed: true });

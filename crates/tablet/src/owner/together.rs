@@ -32,7 +32,7 @@ macro_rules! groups {
     };
 }
 
-groups!(NarrowRead Reserve AwaitTurn Drain Lock LockBriefly KeepAlive Unlock Vouch Commit Prepare Decide KeepChanges Changed OutlineLeases Now);
+groups!(NarrowRead Reserve AwaitTurn Drain Lock LockBriefly KeepAlive Unlock Vouch Commit Prepare Decide KeepChanges Changed OutlineLeases Now Offer TakeOffer);
 
 impl Node {
     pub(super) fn serve_together(self: &Arc<Self>) {

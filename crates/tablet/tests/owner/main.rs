@@ -18,6 +18,7 @@ mod losses;
 mod memtables;
 mod named;
 mod nonsense;
+mod offers;
 mod outages;
 mod parting;
 mod permits;

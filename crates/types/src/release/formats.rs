@@ -17,7 +17,7 @@ pub const ROW: Format = Format(&[1]);
 pub const SEGMENT_INDEX: Format = Format(&[1, 2, 4]);
 pub const SEGMENT_SECTION: Format = Format(&[1]);
 pub const SHARD_JOURNAL: Format = Format(&[1, 2, 4]);
-pub const TABLET_LOG: Format = Format(&[1, 2, 3, 4, 5, 6, REHEARSAL]);
+pub const TABLET_LOG: Format = Format(&[1, 2, 3, 4, 5, 6, 7, REHEARSAL]);
 pub const TIME: Format = Format(&[1]);
 
 /// A file or record is marked with the version that last changed its format. These are in rising order.
