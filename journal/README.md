@@ -31,7 +31,7 @@ These entries overrule each other in places. This is what stands.
 | Joins beside updates | Idle-class threads that yield; a shorter queue on the links and a ration of the core thread while a node serves; writers' bytes first | [query-threads](query-threads.md), [bulk-budget](bulk-budget.md), [threads](threads.md), [joins-beside-updates](joins-beside-updates.md), [full-links](full-links.md), [joins-and-the-core-thread](joins-and-the-core-thread.md), [join-cpu](join-cpu.md), [a-cheaper-join](a-cheaper-join.md), [priority-inversion](priority-inversion.md), [what-joins-wait-for](what-joins-wait-for.md), [scans-of-written-tables](scans-of-written-tables.md), [one-busy-node](one-busy-node.md), [late-packets](late-packets.md), [long-runs](long-runs.md), [cpu-quotas](cpu-quotas.md) |
 | Why do joins not keep 70%? | The machine lacks the cores, of which nine go to sockets | [the-ceiling-of-joins](the-ceiling-of-joins.md) |
 | Hot ranges, cold rows and rushes | Ranges are cut ahead of rising keys, and cold rows are decoded on the core thread | [rising-keys](rising-keys.md), [sudden-load](sudden-load.md), [cold-lookups](cold-lookups.md), [two-reads](two-reads.md), [renewals-in-a-rush](renewals-in-a-rush.md), [overload](overload.md) |
-| Overload | Places follow the delay of probes, for each gateway and each owner; refusals are paced | [admission-by-delay](admission-by-delay.md), which replaces [overload](overload.md) |
+| Overload | Places follow the delay of probes, for each gateway and each owner; refusals are paced | [admission-by-delay](admission-by-delay.md), which replaces [overload](overload.md); [past-the-peak](past-the-peak.md) |
 | What was checked before 0.6.0? | The long scripts, earlier releases' data, the upgrade and the lab | [release-0.6.0](release-0.6.0.md) |
 | The figures of earlier releases | Superseded by [the manual](../docs/performance.md) | [release-figures](release-figures.md) |
 
@@ -44,5 +44,5 @@ These entries overrule each other in places. This is what stands.
 | Membership and time | [failure-detection](failure-detection.md), [detours](detours.md), [lost-packets](lost-packets.md), [slow-or-dead](slow-or-dead.md), [no-spiral](no-spiral.md), [voters-that-distrust-their-disks](voters-that-distrust-their-disks.md), [removal](removal.md), [accepting-a-loss](accepting-a-loss.md), [three-returned-disks](three-returned-disks.md), [cluster-identity](cluster-identity.md), [cluster-time](cluster-time.md), [healthy-paths](healthy-paths.md), [rolling-upgrades](rolling-upgrades.md), [zones](zones.md), [a-lost-zone](a-lost-zone.md), [slow-nodes](slow-nodes.md), [slow-links](slow-links.md), [packets](packets.md), [renewals-beside-ill-machines](renewals-beside-ill-machines.md), [many-founders](many-founders.md), [replacing-secrets](replacing-secrets.md) |
 | Storage | [format-6](format-6.md), [cold-tablets](cold-tablets.md), [size-measured](size-measured.md), [row-encoding](row-encoding.md), [row-versions](row-versions.md), [snapshots-by-node](snapshots-by-node.md), [segment-layout](segment-layout.md), [shared-segment-repair](shared-segment-repair.md), [scrubbing-journals](scrubbing-journals.md), [scrub-period](scrub-period.md), [full-disks](full-disks.md), [bulk-load](bulk-load.md), [parallel-copy](parallel-copy.md), [backup](backup.md), [parallel-backups](parallel-backups.md), [archive-at-scale](archive-at-scale.md), [change-feed](change-feed.md), [placement](placement.md), [quiet-compaction](quiet-compaction.md), [slow-stores](slow-stores.md) |
 | SQL | [grammar](grammar.md), [replication](replication.md), [leases-for-pools](leases-for-pools.md), [time-zones](time-zones.md), [unicode-case](unicode-case.md), [one-front-end](one-front-end.md), [definitions](definitions.md), [catalog](catalog.md), [catalog-format](catalog-format.md), [pg-dump](pg-dump.md), [index-builds](index-builds.md), [migrations-beside-leases](migrations-beside-leases.md), [columns-without-a-lock](columns-without-a-lock.md), [postgresql-values](postgresql-values.md), [values-or-refusal](values-or-refusal.md), [foreign-keys](foreign-keys.md), [key-shares](key-shares.md), [user-types](user-types.md), [routines](routines.md), [call-order](call-order.md), [statement-scope](statement-scope.md), [triggers](triggers.md), [notifications](notifications.md), [schemas](schemas.md), [temporary-tables](temporary-tables.md), [merge](merge.md) |
-| Queries | [query-planner](query-planner.md), [joins-in-place](joins-in-place.md), [fair-shares](fair-shares.md), [queued-shuffles](queued-shuffles.md), [operators-on-columns](operators-on-columns.md), [reused-rows](reused-rows.md), [scans-by-tablets](scans-by-tablets.md), [queries-outlast-workers](queries-outlast-workers.md), [lookups-by-trial](lookups-by-trial.md), [query-exchange](query-exchange.md), [copies-in-plans](copies-in-plans.md), [quadratic-operators](quadratic-operators.md), [memory-budget](memory-budget.md), [key-ranges](key-ranges.md), [quadratic-subqueries](quadratic-subqueries.md) |
+| Queries | [query-planner](query-planner.md), [joins-in-place](joins-in-place.md), [joins-on-many-nodes](joins-on-many-nodes.md), [fair-shares](fair-shares.md), [queued-shuffles](queued-shuffles.md), [operators-on-columns](operators-on-columns.md), [reused-rows](reused-rows.md), [scans-by-tablets](scans-by-tablets.md), [queries-outlast-workers](queries-outlast-workers.md), [lookups-by-trial](lookups-by-trial.md), [query-exchange](query-exchange.md), [copies-in-plans](copies-in-plans.md), [quadratic-operators](quadratic-operators.md), [memory-budget](memory-budget.md), [key-ranges](key-ranges.md), [quadratic-subqueries](quadratic-subqueries.md) |
 | Checking | [simulator](simulator.md), [invariants](invariants.md), [generated-tests](generated-tests.md), [test-of-size](test-of-size.md), [changed-tests](changed-tests.md), [loosened-tests](loosened-tests.md), [full-check](full-check.md), [outside-check](outside-check.md), [large-clusters](large-clusters.md), [separate-machines](separate-machines.md), [many-machines-again](many-machines-again.md), [earlier-scale-figures](earlier-scale-figures.md) |

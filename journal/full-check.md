@@ -52,6 +52,15 @@ No run of five lanes passed whole. Each failed one or two tests of about 2,000, 
 
 There are four lanes now. The Rust tests' clients share the session of the unit tests, so they wait for those. By the stages' earlier times, that adds about 40 s.
 
+## A run on a slower host
+
+One run took 2,096 s, and failed seven fault scripts and one generated test. The Rust cluster tests took 554 s in place of 184, while stages that had ended earlier took their usual time.
+**Wrong guess:** too few cores. At a load of 100 to 290, 955 of 956 fault scripts passed, and the generated test ten times of ten. The logs pointed at restarts instead, which [synced the whole file system](bugs/restart_waits_for_others_writes.md).
+
+- With the disk frozen for up to 6 s at a time, `two_releases_of_a_range_both_say_false` gave the `55P03` that it had once given before. Moves, splits and pauses never did.
+- The generated test's report was lost, and it passed with such stalls. So its cause is unknown.
+- `cluster` and `hosts` now start fewer clusters at once. Each stage's line says for how long the cores were withheld and the disk stalled, and the output ends with each failure's gist.
+
 ## Finding rare failures
 
 Three whole runs in a row passed, and a fourth on another machine failed one script. A race that loses once in a hundred runs of one script needs more runs than a whole check can give.
