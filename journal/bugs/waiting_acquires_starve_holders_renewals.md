@@ -3,6 +3,6 @@
 - **Found by** a model that tested slots and clients.
 - **Showed:** with four connections and four waiters, a healthy holder lost its lease.
 - **Cause:** each acquire kept a connection for its whole wait.
-- **Fix:** only a process's sole lease does that. Beside others, an acquire waits in turns, with a pause in which it has no connection. The turns of all waiters come to 0.25 s, so a renewal behind any number of them is in time. Turns for all would have cost every single-threaded worker its place in the line.
-- **Cost:** a waiter that takes turns can be overtaken, and is granted up to 50 ms late.
+- **Fix:** waiters give up their connections while a holder of their process is late. The first fix, short turns, [starved the waiters](second_lease_starves_behind_other_processes.md).
+- **Cost:** a waiter that gives way loses its place.
 - **Test:** `tests/clients/test_pools.py` for both libraries, and `tests/faults/long/waiting_acquires_starve_holders_renewals.py`.

@@ -1,5 +1,7 @@
 import com.zaxxer.hikari.HikariDataSource;
 import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -52,6 +54,25 @@ public class Pooled {
             fails("55L01", () -> write(held));
             run("SELECT * FROM " + table);
         }
+        // Beside another lease, a waiter stays in the line: it is served before one that came later.
+        Lease.Terms lasting = new Lease.Terms(Duration.ofHours(1), Duration.ofSeconds(60), false);
+        try (Lease other = new Lease(pool, lasting, table, 9);
+                Connection rival = DriverManager.getConnection(args[0], args[1], args[2])) {
+            Lease first = new Lease(pool, lasting, table, 10);
+            ExecutorService threads = Executors.newCachedThreadPool();
+            Future<Lease> second = threads.submit(() -> new Lease(pool, lasting, table, 10));
+            awaitWaiters(1);
+            String acquire = "SELECT lease_acquire('" + table + "', ROW(10), ttl => '1h', wait => '60s')";
+            Future<?> third = threads.submit(() -> rival.createStatement().execute(acquire));
+            awaitWaiters(2);
+            Thread.sleep(1000);
+            // A late release would rightly make the waiter give way.
+            run("SELECT lease_revoke('" + table + "', ROW(10))");
+            second.get().close();
+            third.get();
+            first.close();
+            threads.shutdown();
+        }
         // Its renewal waits for a connection.
         try (Lease held = new Lease(pool, new Lease.Terms(Duration.ofSeconds(1), usual.patience(), false), table, 8);
                 Connection first = pool.getConnection();
@@ -60,6 +81,17 @@ public class Pooled {
         }
         pool.close();
         System.out.println("ok");
+    }
+
+    static void awaitWaiters(int count) throws Exception {
+        String waiters = "SELECT count(*) FROM leasegrid.leases WHERE NOT granted AND table_name = '" + table + "'";
+        for (int tries = 0; tries < 600; tries++) {
+            try (Connection db = pool.getConnection(); ResultSet answer = db.createStatement().executeQuery(waiters)) {
+                if (answer.next() && answer.getInt(1) == count) return;
+            }
+            Thread.sleep(50);
+        }
+        throw new AssertionError("never " + count + " waiters");
     }
 
     static void write(Lease held) throws SQLException {

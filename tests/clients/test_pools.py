@@ -153,6 +153,14 @@ def test_a_lease_is_renewed_past_its_term_while_more_wait_than_there_are_connect
     assert count(db, table) == 1
 
 
+def test_a_waiter_gives_the_only_connection_to_a_renewal_and_a_release(url, table):
+    with ConnectionPool(url, min_size=1) as pool, ThreadPoolExecutor(1) as waiter:
+        with Lease(pool.connection, table, KEY, **TERMS) as held:
+            successor = waiter.submit(Lease, pool.connection, table, KEY, **TERMS)
+            assert not held.lost.wait(TERMS["ttl"] + 1) and not successor.done()
+        successor.result().release()
+
+
 def test_a_loss_is_told_while_the_renewal_hangs(db, table):
     lent = threading.Semaphore(1)
 

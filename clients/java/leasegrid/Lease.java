@@ -16,6 +16,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import javax.sql.DataSource;
 
 /** An explicit lease that suits a pool: no connection keeps it, and it is renewed in the background. */
@@ -26,13 +28,13 @@ public final class Lease implements AutoCloseable {
     }
 
     private static final String LEASE_LOST = "55L01";
+    private static final String CANCELLED = "57014";
     /** A broken or ended connection, a conflict, an unknown outcome, a silent owner, a lease that is still taken. */
     private static final List<String> PASSING = List.of("08", "57P", "40001", "40003", "58000", "55P03");
     private static final long PAUSE_NANOS = 50_000_000;
-    /** Waiters share this, so that a renewal which queues behind them all for a connection is not late. */
-    private static final long TURN_NANOS = 250_000_000;
-    /** The leases that this process holds or waits for. */
-    private static final Set<Lease> OPEN = ConcurrentHashMap.newKeySet();
+    /** A renewal or release that is this late may lack a connection, so the process's waiters give up theirs. */
+    private static final long LATE_NANOS = 250_000_000;
+    private static final Set<Lease> HELD = ConcurrentHashMap.newKeySet();
     private static final ExecutorService THREADS = Executors.newCachedThreadPool(work -> {
         Thread thread = new Thread(work, "leasegrid-leases");
         thread.setDaemon(true);
@@ -45,6 +47,7 @@ public final class Lease implements AutoCloseable {
     private final long ttlNanos;
     private final long token;
     private final CompletableFuture<Void> lost = new CompletableFuture<>();
+    private volatile long due;
     private volatile long expiry;
     private volatile boolean released;
 
@@ -54,15 +57,11 @@ public final class Lease implements AutoCloseable {
         this.table = table;
         this.key = List.of(key);
         ttlNanos = terms.ttl().toNanos();
-        OPEN.add(this);
-        try {
-            token = acquire(terms);
-        } catch (Throwable error) {
-            OPEN.remove(this);
-            throw error;
-        }
-        lost.thenRun(() -> OPEN.remove(this));
+        token = acquire(terms);
+        due = System.nanoTime() + ttlNanos / 3;
         expiry = System.nanoTime() + ttlNanos;
+        HELD.add(this);
+        lost.thenRun(() -> HELD.remove(this));
         after(ttlNanos / 3, this::renew);
         watch();
     }
@@ -79,18 +78,20 @@ public final class Lease implements AutoCloseable {
     /** Puts the connection's transaction under the lease, or throws 55L01. In autocommit, it throws 25P01. */
     public void use(Connection connection) throws SQLException {
         if (connection.getAutoCommit()) throw new SQLException("use protects only a transaction, so turn autocommit off", "25P01");
-        call(connection, "lease_use", "?", token);
+        call(connection, statement -> {}, "lease_use", "?", token);
     }
 
     /** Releases the lease. If the cluster is out of reach, it is left to expire. */
     @Override
     public void close() throws SQLException {
         released = true;
-        OPEN.remove(this);
+        if (due - System.nanoTime() > 0) due = System.nanoTime();
         try {
-            callInPool("lease_release", "?", token);
+            callInPool("lease_release");
         } catch (SQLException error) {
             if (!isPassing(error)) throw error;
+        } finally {
+            HELD.remove(this);
         }
     }
 
@@ -100,23 +101,50 @@ public final class Lease implements AutoCloseable {
         String mode = terms.shared() ? "shared" : "exclusive", request = UUID.randomUUID().toString();
         long deadline = System.nanoTime() + terms.patience().toNanos();
         while (true) {
-            // Keeping its place in the line keeps a connection, which another lease may need for a renewal.
-            long left = Math.max(deadline - System.nanoTime(), 0), count = OPEN.size();
-            String wait = interval(count == 1 ? left : Math.min(left, TURN_NANOS / count));
-            try {
-                return (Long) callInPool("lease_acquire", rest, mode, interval(ttlNanos), wait, request);
+            AtomicBoolean gaveWay = new AtomicBoolean();
+            try (Connection connection = pool.getConnection()) {
+                long wait = holderIsLate() ? 0 : Math.max(deadline - System.nanoTime(), 0);
+                Consumer<PreparedStatement> watch = statement -> {
+                    if (wait > 0) giveWay(statement, gaveWay);
+                };
+                Object granted = call(connection, watch, "lease_acquire", rest, mode, interval(ttlNanos), interval(wait), request);
+                commit(connection);
+                return (Long) granted;
             } catch (SQLException error) {
-                if (!isPassing(error) || System.nanoTime() - deadline > 0) throw error;
+                boolean isOwnCancel = CANCELLED.equals(error.getSQLState()) && gaveWay.get();
+                if (!isOwnCancel && (!isPassing(error) || System.nanoTime() - deadline > 0)) throw error;
                 TimeUnit.NANOSECONDS.sleep(PAUSE_NANOS);
             }
         }
     }
 
+    private static boolean holderIsLate() {
+        long now = System.nanoTime();
+        return HELD.stream().anyMatch(lease -> now - lease.due > LATE_NANOS && lease.expiry - now > 0);
+    }
+
+    /** Until the statement is closed, cancels it whenever a holder is late. */
+    private static void giveWay(PreparedStatement statement, AtomicBoolean gaveWay) {
+        CompletableFuture.delayedExecutor(PAUSE_NANOS, TimeUnit.NANOSECONDS, THREADS).execute(() -> {
+            try {
+                if (statement.isClosed()) return;
+                if (holderIsLate()) {
+                    gaveWay.set(true);
+                    statement.cancel();
+                }
+                giveWay(statement, gaveWay);
+            } catch (SQLException closed) {
+                // Its wait is over.
+            }
+        });
+    }
+
     private void renew() {
         long sent = System.nanoTime();
         try {
-            callInPool("lease_renew", "?", token);
+            callInPool("lease_renew");
             expiry = sent + ttlNanos;
+            if (!released) due = System.nanoTime() + ttlNanos / 3;
             after(ttlNanos / 3, this::renew);
         } catch (SQLException error) {
             after(PAUSE_NANOS, LEASE_LOST.equals(error.getSQLState()) ? () -> lost.complete(null) : this::renew);
@@ -136,21 +164,26 @@ public final class Lease implements AutoCloseable {
         });
     }
 
-    private Object callInPool(String function, String rest, Object... values) throws SQLException {
+    private void callInPool(String function) throws SQLException {
         try (Connection connection = pool.getConnection()) {
-            Object answer = call(connection, function, rest, values);
-            if (!connection.getAutoCommit()) connection.commit();
-            return answer;
+            call(connection, statement -> {}, function, "?", token);
+            commit(connection);
         }
     }
 
-    private Object call(Connection connection, String function, String rest, Object... values) throws SQLException {
+    private static void commit(Connection connection) throws SQLException {
+        if (!connection.getAutoCommit()) connection.commit();
+    }
+
+    private Object call(Connection connection, Consumer<PreparedStatement> watch, String function, String rest, Object... values)
+            throws SQLException {
         String row = String.join(", ", Collections.nCopies(key.size(), "?"));
         List<Object> arguments = new ArrayList<>(List.of(table));
         arguments.addAll(key);
         arguments.addAll(Arrays.asList(values));
         try (PreparedStatement call = connection.prepareStatement("SELECT " + function + "(?, ROW(" + row + "), " + rest + ")")) {
             for (int at = 0; at < arguments.size(); at++) call.setObject(at + 1, arguments.get(at));
+            watch.accept(call);
             try (ResultSet answer = call.executeQuery()) {
                 answer.next();
                 return answer.getObject(1);

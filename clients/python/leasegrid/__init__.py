@@ -4,7 +4,7 @@ import contextlib
 import threading
 import time
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager
 from datetime import timedelta
 from typing import Any, Self
@@ -18,14 +18,41 @@ __all__ = ["Lease"]
 Borrow = Callable[[], AbstractContextManager[Any]]
 
 LEASE_LOST = "55L01"
+CANCELLED = "57014"
 # A broken or ended connection, a conflict, an unknown outcome, a silent owner, a lease that is still taken.
 PASSING = ("08", "57P", "40001", "40003", "58000", "55P03")
 PAUSE_SECONDS = 0.05
-# Waiters share this, so that a renewal which queues behind them all for a connection is not late.
-TURN_SECONDS = 0.25
+CANCEL_SECONDS = 5
+# A renewal or release that is this late may lack a connection, so the process's waiters give up theirs.
+LATE_SECONDS = 0.25
 
-# The leases that this process holds or waits for.
-_open: set["Lease"] = set()
+_held: set["Lease"] = set()
+
+
+def _holder_is_late() -> bool:
+    now = time.monotonic()
+    return any(lease._due + LATE_SECONDS < now < lease._expiry for lease in _held.copy())
+
+
+@contextlib.contextmanager
+def _giving_way(connection: psycopg.Connection[Any], gave_way: threading.Event) -> Iterator[None]:
+    """Cancels the connection's statement whenever a holder is late."""
+    done = threading.Event()
+
+    def watch() -> None:
+        while not done.wait(PAUSE_SECONDS):
+            if _holder_is_late():
+                gave_way.set()
+                with contextlib.suppress(psycopg.Error):
+                    connection.cancel_safe(timeout=CANCEL_SECONDS)
+
+    watcher = threading.Thread(target=watch, name="lease waiter", daemon=True)
+    watcher.start()
+    try:
+        yield
+    finally:
+        done.set()
+        watcher.join()  # Or a cancel could hit the connection's next user.
 
 
 def _cursor(connection: Any) -> psycopg.Cursor[tuple[Any, ...]]:
@@ -61,14 +88,10 @@ class Lease:
         parts = key if isinstance(key, tuple) else (key,)
         self._borrow, self._ttl, self._on_loss = borrow, ttl, on_loss
         self._name_sql, self._name = f"%s, ROW({', '.join(['%s'] * len(parts))})", (table, *parts)
-        _open.add(self)
-        try:
-            self.token = self._acquire("shared" if shared else "exclusive", time.monotonic() + wait)
-        except BaseException:
-            _open.discard(self)
-            raise
+        self.token = self._acquire("shared" if shared else "exclusive", time.monotonic() + wait)
         self.lost = threading.Event()
-        self._expiry = time.monotonic() + ttl
+        self._due, self._expiry = time.monotonic() + ttl / 3, time.monotonic() + ttl
+        _held.add(self)
         self._over, self._released = threading.Event(), False
         # A renewal can hang, in the pool or on the network, so another thread keeps the time.
         for work in self._renew, self._watch:
@@ -85,10 +108,13 @@ class Lease:
     def release(self) -> None:
         """If the cluster is out of reach, the lease is left to expire."""
         self._released = True
-        _open.discard(self)
+        self._due = min(self._due, time.monotonic())
         self._over.set()
-        with contextlib.suppress(psycopg.OperationalError):
-            self._call("lease_release", "%s", self.token)
+        try:
+            with contextlib.suppress(psycopg.OperationalError):
+                self._call("lease_release")
+        finally:
+            _held.discard(self)
 
     def __enter__(self) -> Self:
         return self
@@ -96,24 +122,33 @@ class Lease:
     def __exit__(self, *_: object) -> None:
         self.release()
 
-    def _call(self, function: str, rest: str, *values: object) -> Any:
+    @contextlib.contextmanager
+    def _transaction(self) -> Iterator[psycopg.Cursor[tuple[Any, ...]]]:
         with self._borrow() as connection, _cursor(connection) as cursor:
-            cursor.execute(f"SELECT {function}({self._name_sql}, {rest})", (*self._name, *values))
-            [[answer]] = cursor.fetchall()
+            yield cursor
             connection.commit()
-            return answer
+
+    def _call(self, function: str) -> None:
+        with self._transaction() as cursor:
+            cursor.execute(f"SELECT {function}({self._name_sql}, %s)", (*self._name, self.token))
 
     def _acquire(self, mode: str, deadline: float) -> int:
         # With the same request_id, an acquire whose reply was lost returns the same lease.
-        terms, request = "mode => %s, ttl => %s, wait => %s, request_id => %s, attach => false", str(uuid.uuid4())
+        terms = "mode => %s, ttl => %s, request_id => %s, wait => %s, attach => false"
+        values = (*self._name, mode, timedelta(seconds=self._ttl), str(uuid.uuid4()))
         while True:
-            # Keeping its place in the line keeps a connection, which another lease may need for a renewal.
-            left, count = max(deadline - time.monotonic(), 0), len(_open)
-            wait = timedelta(seconds=left if count == 1 else min(left, TURN_SECONDS / count))
+            gave_way = threading.Event()
             try:
-                return int(self._call("lease_acquire", terms, mode, timedelta(seconds=self._ttl), wait, request))
+                with self._transaction() as cursor:
+                    wait = timedelta(seconds=0 if _holder_is_late() else max(deadline - time.monotonic(), 0))
+                    with _giving_way(cursor.connection, gave_way) if wait else contextlib.nullcontext():
+                        cursor.execute(f"SELECT lease_acquire({self._name_sql}, {terms})", (*values, wait))
+                    [[token]] = cursor.fetchall()
+                return int(token)
             except psycopg.OperationalError as error:
-                if error.sqlstate and not error.sqlstate.startswith(PASSING) or time.monotonic() > deadline:
+                is_passing = not error.sqlstate or error.sqlstate.startswith(PASSING)
+                is_own_cancel = error.sqlstate == CANCELLED and gave_way.is_set()
+                if not (is_own_cancel or is_passing and time.monotonic() < deadline):
                     raise
                 time.sleep(PAUSE_SECONDS)
 
@@ -122,8 +157,10 @@ class Lease:
         while not self._over.wait(pause):
             sent = time.monotonic()
             try:
-                self._call("lease_renew", "%s", self.token)
+                self._call("lease_renew")
                 self._expiry, pause = sent + self._ttl, self._ttl / 3
+                if not self._released:
+                    self._due = time.monotonic() + pause
             except Exception as error:  # Each pool has errors of its own.
                 pause = PAUSE_SECONDS
                 if getattr(error, "sqlstate", None) == LEASE_LOST:
@@ -133,7 +170,7 @@ class Lease:
         while (left := self._expiry - time.monotonic()) > 0 and not self._over.wait(left):
             pass
         self._over.set()
-        _open.discard(self)
         if not self._released:
+            _held.discard(self)
             self.lost.set()
             self._on_loss()
