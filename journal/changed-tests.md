@@ -335,3 +335,22 @@ A model that had not written these changes judged them by reading. Only the mend
 
 `jitter_evicts_each_successor` failed once in the whole check, with a broken connection. Three open scripts gave their lab the same name, and one ran beside it in another lane.
 Two such scripts side by side repeat that. A lab's name now has a hash of its script's, and no check has changed.
+
+## Changes with quicker verdicts and columns without a lease
+
+A model that had not written these changes judged them by reading. Only `do_nothing_outlasts_lock_timeout` and the libraries' tests were run for this review.
+
+| Test | What changed | Why | Verdict |
+|---|---|---|---|
+| `do_nothing_outlasts_lock_timeout` | One link is cut, where the holder's node was paused | A verdict now frees the row, so the insert rightly succeeds | As strict. The limits are the same, and it ends after 0.6 s, not 0.1 s, so the question still goes unanswered |
+| `moves_prolong_dead_gateways_locks` | Nothing | A verdict now ends the lock, whatever a move does | **Weaker: it cannot fail for its bug. Mended** by `moves_do_not_renew_a_silent_gateways_transaction`, which allows 3.9 s where a renewed term would take 5.9 s. No real process checks it |
+| `add_column_beside_wide_write_stalls_table`, `commit_grows_with_tablets_squared`, `adding_a_column_stops_writers_tablet_by_tablet` | The `ALTER` is in a block | Alone, it no longer leases a table of 64 tablets or more | As strict for the table's lease, with the same limits. They do not bound the lone form. `lock_that_passed_deadlocks_unseen` has fewer tablets, so it keeps its trigger |
+| `test_call_order.py` | Three refusals must now answer as PostgreSQL does, and eight are new | Those calls are now made in order | Stricter. No statement that had to answer may now be refused |
+| Its loop that leases in parts | Four conditions, and the log is emptied before the totals | Some conditions write to the log | As strict: the former case wrote only the totals. The new ones compare rows, but not calls |
+| `test_a_lease_is_renewed_past_its_term`, `Pooled.java` | Waiters take all connections during the same 10 s | They starved renewals | Stricter |
+| `waiting_acquires_starve_holders_renewals`, `thin_link_is_taken_back_unhealed` | From `open/` to `long/`, unchanged | They judge by times | As strict, but the check no longer runs them. It runs the row above, and `a_link_that_is_short_of_bytes_stays_aside_until_it_heals` |
+| `lost_zones_transactions_hold_rows` | Says that it needs an idle machine | It judges by 2 s | As strict, and it must now pass |
+| Ten scripts from `open/` | They share a cluster of six nodes. Four had eight | Time | As strict. None injects a fault |
+| `function_read_before_grant_loses_update`, `a_node_stops_going_through_one_that_is_down`, `Jdbc.java`, `test_stored_calls.py`, `test_slots_and_migrations.py` | More cases or assertions | New fixes | Stricter |
+| The model in `admission/tests.rs`, the simulator's `nodes/common.rs`, the lab's `slow-node` | Helpers take more arguments | New tests use them | As strict: the old tests get the old values, and no assertion changed |
+| `scripts/check` | `cluster` runs a test for every two cores, and `hosts` one for every four. More files are type-checked | A crowded host failed tests | As strict: the same tests and limits, though with less incidental load |
