@@ -139,6 +139,11 @@ impl Session {
         Ok(())
     }
 
+    /// Every `LOCK TABLE` has the empty key, which writers of rows do not need.
+    pub async fn wait_for_table_locks(&mut self, table: Table) -> Result<()> {
+        self.lease_empty_key(table, Mode::Exclusive).await
+    }
+
     async fn lease_empty_key(&mut self, table: Table, mode: Mode) -> Result<()> {
         self.lock(table, vec![Span::Key(Key::default())], Locking::without_rows(mode)).await.map(drop)
     }

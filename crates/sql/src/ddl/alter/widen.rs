@@ -42,7 +42,7 @@ impl Editor<'_> {
         }
         let txn = &mut self.session.txn;
         txn.offer_layout(lg_txn::Table::new(table.id, table.version), wider.layout()).await?;
-        txn.meet_table_lock(lg_txn::Table::system(table.id)).await?;
+        txn.wait_for_table_locks(lg_txn::Table::system(table.id)).await?;
         self.session.widened = Some(lg_txn::Table::new(wider.id, wider.version));
         self.catalog.put(wider);
         Ok(true)
