@@ -38,6 +38,8 @@ CREATE FUNCTION of_tenant(x int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN x
 CREATE FUNCTION first_due() RETURNS int LANGUAGE sql AS 'SELECT min(id) FROM due';
 CREATE FUNCTION f_from(x int, least_x int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
     IF x >= least_x THEN PERFORM f(x); END IF; RETURN x; EXCEPTION WHEN OTHERS THEN RETURN 0; END $$;
+CREATE FUNCTION is_under_three() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+    RETURN current_setting('app.tenant')::int < 3; EXCEPTION WHEN OTHERS THEN RETURN false; END $$;
 CREATE TABLE empty (id int PRIMARY KEY);
 SET app.tenant = 1
 """
@@ -196,6 +198,13 @@ UPDATE t SET n = 0 WHERE EXISTS (SELECT FROM u WHERE of_tenant(u.n) = t.id)
 UPDATE t SET n = 0 WHERE id = 2 AND EXISTS (SELECT FROM u WHERE in_plpgsql(u.n) > t.id)
 UPDATE t SET n = 0 WHERE f_from(id, 3) <> 2
 DELETE FROM t WHERE f_from(id, 9) > 1 RETURNING id
+DELETE FROM t WHERE is_under_three() RETURNING set_config('app.tenant', (id + 1)::text, true)
+UPDATE t SET n = CASE WHEN id > 2 THEN (SELECT in_sql(1)) ELSE 0 END
+UPDATE t SET n = coalesce(nullif(blind(id), 3), (SELECT total()))
+INSERT INTO t SELECT x, CASE WHEN x > 4990 THEN (SELECT in_sql(1)) ELSE 1 END FROM generate_series(5, 5000) x
+DELETE FROM t WHERE id = 1 OR n > (SELECT in_sql(-75))
+SELECT CASE WHEN id > 2 THEN (SELECT in_sql(1)) END FROM t ORDER BY id FOR UPDATE
+SELECT CASE WHEN id > 2 THEN (SELECT total()) END FROM t ORDER BY id
 """
 
 # Leasegrid would make these calls for all rows at once, and the function could tell.

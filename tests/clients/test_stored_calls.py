@@ -70,6 +70,30 @@ ann> ALTER TABLE t ADD CHECK (seal(id) > 0) ¦ ann> ALTER TABLE t ADD CONSTRAINT
 ann> ALTER TABLE t VALIDATE CONSTRAINT c ¦ ann> ALTER TABLE t DROP CONSTRAINT c ¦ DELETE FROM p WHERE id = 2
 GRANT EXECUTE ON FUNCTION seal TO ann ¦ ann> CREATE INDEX ON t (seal(id)) ¦ DELETE FROM p WHERE id = 2 ¦ TABLE t
 
+rights_of_domains
+CREATE FUNCTION ok(i int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT i > 0'; GRANT CREATE ON SCHEMA public TO ann
+ann> CREATE DOMAIN plain AS int; CREATE DOMAIN tested AS int CHECK (ok(VALUE)); CREATE DOMAIN above AS tested
+ann> CREATE TABLE p (id int PRIMARY KEY); INSERT INTO p VALUES (1), (2), (3), (4)
+ann> CREATE TABLE t (n plain, p int REFERENCES p ON UPDATE CASCADE ON DELETE CASCADE); INSERT INTO t VALUES (1, 1)
+ann> CREATE TABLE u (p above REFERENCES p ON UPDATE CASCADE); INSERT INTO u VALUES (2)
+ann> ALTER TABLE t ADD CONSTRAINT c CHECK (ok(p)) NOT VALID ¦ REVOKE EXECUTE ON FUNCTION ok FROM PUBLIC
+UPDATE p SET id = 5 WHERE id = 1 ¦ UPDATE p SET id = 6 WHERE id = 2 ¦ ann> ALTER TABLE t DROP CONSTRAINT c
+ann> ALTER DOMAIN plain ADD CHECK (ok(VALUE)) ¦ ann> ALTER TABLE t ALTER n TYPE tested
+ann> ALTER TABLE t ADD m above DEFAULT 1 ¦ ann> ALTER DOMAIN tested ADD CHECK (VALUE < 9) ¦ ann> ALTER TABLE u ADD n int
+GRANT EXECUTE ON FUNCTION ok TO ann ¦ UPDATE p SET id = 6 WHERE id = 2 ¦ ann> ALTER TABLE t ALTER n TYPE tested
+ann> ALTER DOMAIN plain ADD CHECK (ok(VALUE)) ¦ TABLE t ¦ TABLE u
+
+rights_to_variable_conflict
+ALTER DATABASE twin OWNER TO ann; GRANT CREATE ON SCHEMA public TO ann ¦ ann> DO 'BEGIN END'
+ann> SET plpgsql.variable_conflict = use_column ¦ ann> RESET plpgsql.variable_conflict
+ann> SELECT set_config('PLpgSQL.Variable_Conflict', 'use_column', true) ¦ ann> SET plpgsql.check_asserts = off
+ann> ALTER DATABASE twin SET "PLpgSQL.variable_conflict" = use_column
+ann> ALTER ROLE ann SET plpgsql.variable_conflict = use_column
+ann> CREATE FUNCTION f() RETURNS int SET plpgsql.variable_conflict = use_column RETURN 1
+DO 'BEGIN END' ¦ ALTER DATABASE twin SET plpgsql.variable_conflict = use_variable
+bob> DO 'DECLARE oid int; BEGIN PERFORM oid FROM pg_class; END' ¦ ann> ALTER DATABASE twin SET work_mem = '8MB'
+ann> ALTER DATABASE twin RESET plpgsql.variable_conflict
+
 table_in_use
 CREATE TABLE t (id int PRIMARY KEY, command text)
 CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN EXECUTE NEW.command; RETURN NEW; END'

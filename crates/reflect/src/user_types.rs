@@ -1,5 +1,7 @@
 //! Users' types and extensions, as the catalogs list them and as a backup makes them again.
 
+use std::collections::BTreeSet;
+
 use lg_catalog::{Available, Catalog, Check, Column, Domain, Entry, FullName, Oid, UserType, Values};
 use lg_value::{Type, Value, quote_identifier as quoted, quote_literal};
 
@@ -14,6 +16,9 @@ use crate::{Rows, Script, row};
 const FIRST_LABEL: Oid = 0x7000_0000;
 /// So does the relation that lists a composite type's fields.
 const FIRST_COMPOSITE: Oid = 0x5000_0000;
+
+/// Types' names, each with its schema.
+type Taken = BTreeSet<(Oid, String)>;
 
 pub fn composite_relations(catalog: &Catalog) -> impl Iterator<Item = Relation<'_>> {
     catalog.user_types().filter_map(|own| {
@@ -43,12 +48,17 @@ pub fn declared_type(column: &Column) -> (Oid, i32) {
 
 /// Their rows in `pg_type`.
 pub fn types(catalog: &Catalog) -> Rows {
-    let mut rows = Vec::new();
+    let tables = catalog.tables().map(|own| (own.oid, &own.name, &own.access));
+    let relations =
+        Vec::from_iter(tables.chain(catalog.views().map(|own| (own.oid, &own.name, &own.access))));
+    let names = catalog.user_types().map(|own| &own.name).chain(relations.iter().map(|own| own.1));
+    let (mut rows, mut taken) =
+        (Vec::new(), Taken::from_iter(names.map(|own| (own.schema, own.local.clone()))));
     for own in catalog.user_types() {
         let (ty, owner) = (own.ty(), role_oid(catalog, &own.access.owner));
         let Some(Domain { value, .. }) = own.domain() else {
             let relation = own.fields().map(|_| FIRST_COMPOSITE.wrapping_add(own.oid));
-            rows.extend(with_array([own.oid, own.oid + 1], &own.name, owner, relation));
+            rows.extend(with_array([own.oid, own.oid + 1], &own.name, owner, relation, &mut taken));
             continue;
         };
         let ((base, modifier), input) = (declared_type(value), Value::reference(0, "domain_in"));
@@ -60,20 +70,30 @@ pub fn types(catalog: &Catalog) -> Rows {
         ];
         rows.push(parts.concat());
     }
-    let tables = catalog.tables().map(|own| (own.oid, &own.name, &own.access));
-    for (oid, name, access) in tables.chain(catalog.views().map(|own| (own.oid, &own.name, &own.access))) {
+    for (oid, name, access) in relations {
         rows.extend(with_array(
             [oid, oid + ARRAY_OF_ROWS],
             name,
             role_oid(catalog, &access.owner),
             Some(oid),
+            &mut taken,
         ));
     }
     rows
 }
 
 /// The rows of a type whose fields are those of `relation`, or else of an enum, and of its array.
-fn with_array([oid, array]: [Oid; 2], name: &FullName, owner: Oid, relation: Option<Oid>) -> [Vec<Value>; 2] {
+fn with_array(
+    [oid, array]: [Oid; 2],
+    name: &FullName,
+    owner: Oid,
+    relation: Option<Oid>,
+    taken: &mut Taken,
+) -> [Vec<Value>; 2] {
+    let mut array_name = format!("_{name}");
+    while !taken.insert((name.schema, array_name.clone())) {
+        array_name.insert(0, '_');
+    }
     let (size, kind, category, input) =
         if relation.is_some() { (-1, "c", "C", "record_in") } else { (4, "e", "E", "enum_in") };
     let parts = [
@@ -81,7 +101,7 @@ fn with_array([oid, array]: [Oid; 2], name: &FullName, owner: Oid, relation: Opt
         row![name.schema, false, 0, -1, 0, Value::Null, Value::Null, true, ",", relation.unwrap_or(0)],
     ];
     let input = Value::reference(ARRAY_IN.0, ARRAY_IN.1);
-    [parts.concat(), row![array, format!("_{name}"), -1, "b", "A", oid, 0, input, 0, owner, name.schema]]
+    [parts.concat(), row![array, array_name, -1, "b", "A", oid, 0, input, 0, owner, name.schema]]
 }
 
 pub fn category(ty: &Type) -> &'static str {

@@ -29,6 +29,8 @@ const OFF: Rule = Rule::Fixed(&["false", "no", "0"]);
 
 /// Only a superuser may change it.
 pub const SLOW: &str = "log_min_duration_statement";
+/// Likewise, since it decides what names mean in other roles' functions.
+pub const VARIABLE_CONFLICT: &str = "plpgsql.variable_conflict";
 
 /// An administrator's limits on a role.
 const SHARE: &str = "leasegrid.share";
@@ -196,7 +198,8 @@ pub fn check_right(name: &str, is_superuser: impl FnOnce() -> bool) -> Result<()
     if is_limit(name) {
         return Err(denied().with_detail("A superuser sets it with ALTER ROLE .. SET."));
     }
-    if name.eq_ignore_ascii_case(SLOW) && !is_superuser() { Err(denied()) } else { Ok(()) }
+    let is_guarded = [SLOW, VARIABLE_CONFLICT].iter().any(|own| own.eq_ignore_ascii_case(name));
+    if is_guarded && !is_superuser() { Err(denied()) } else { Ok(()) }
 }
 
 pub fn invalid(name: &str, value: &str) -> Error {

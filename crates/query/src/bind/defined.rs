@@ -72,7 +72,7 @@ impl Binder<'_> {
             // What is stored keeps its values.
             _ if self.routines.are_stored => None,
             ast::Expr::Cast(_, to) => to.name.user_type(catalog).map(|own| own.oid),
-            ast::Expr::Column(name) => self.declared_domain(name),
+            ast::Expr::Column(name) if !self.prefers_variable(name) => self.declared_domain(name),
             _ => None,
         };
         let Some((domain, _)) = catalog.domains(ty).next() else { return Ok(None) };

@@ -43,6 +43,8 @@ pub struct Routines {
     pub are_stored: bool,
     /// No subquery becomes a call unless it has to.
     pub avoids_calls: bool,
+    /// A subquery becomes one even if its functions are only stable.
+    pub defers_stable: bool,
     /// What is bound from now on may run after a volatile function, or after `set_config`.
     follows_volatile: bool,
     pub follows_set_config: bool,
@@ -254,6 +256,11 @@ impl Binder<'_> {
             None => self.typer.param(place).ok()?,
         };
         (value.ty != Type::Void).then_some((value, variables.precedence))
+    }
+
+    /// Whether `written` names a variable that hides any column.
+    pub(super) fn prefers_variable(&mut self, written: &ast::Name) -> bool {
+        matches!(self.variable(&written.qualifier, &written.name), Some((_, Precedence::Variable)))
     }
 
     /// As [`lg_bind::Scope::column`].

@@ -36,17 +36,17 @@ impl Namespace<'_> {
     /// Lets them share the statement's, and binds that again if it turns out to act. If that leaves a call where none can be
     /// made, it does with as few as it can, and the session refuses whatever could tell.
     pub(super) fn bind_by(self, work: impl Fn(Binder) -> Result<Bound>) -> Result<Bound> {
-        let bind = |snapshots, avoids_calls| {
+        let bind = |snapshots, avoids_calls, defers_stable| {
             let mut binder = Binder { snapshots, ..Binder::new(self) };
-            binder.routines.avoids_calls = avoids_calls;
+            (binder.routines.avoids_calls, binder.routines.defers_stable) = (avoids_calls, defers_stable);
             work(binder)
         };
         let is_refused = |bound: &Result<Bound>| match bound {
             Ok(bound) => bound.misplaces_call(),
             Err(error) => error.state == SqlState::FEATURE_NOT_SUPPORTED,
         };
-        let best = |snapshots| match bind(snapshots, false) {
-            first if self.catalog.has_routines() && is_refused(&first) => bind(snapshots, true),
+        let best = |snapshots| match bind(snapshots, false, false) {
+            first if self.catalog.has_routines() && is_refused(&first) => bind(snapshots, true, false),
             first => first,
         };
         let shared = best(Snapshots::MayBeShared);
@@ -55,10 +55,22 @@ impl Namespace<'_> {
             matches!(op, Op::Lock(_) | Op::Write(_))
                 || op.exprs().into_iter().any(|own| Effect::of(own, &effect_of) != Effect::None)
         };
-        if !shared.as_ref().is_ok_and(|own| own.shares_snapshot && own.ops().any(acts)) {
-            return shared;
+        let needs_own = |bound: &Result<Bound>| {
+            bound.as_ref().is_ok_and(|own| own.shares_snapshot && own.ops().any(acts))
+        };
+        if needs_own(&shared) {
+            let own = best(Snapshots::Own);
+            if !is_refused(&own) {
+                return own;
+            }
         }
-        let own = best(Snapshots::Own);
-        if is_refused(&own) { shared } else { own }
+        // A stable call in a branch's subquery can still be made when that is first needed.
+        if self.catalog.has_routines() && is_refused(&shared) {
+            let deferred = bind(Snapshots::Own, false, true);
+            if deferred.is_ok() && !is_refused(&deferred) {
+                return deferred;
+            }
+        }
+        shared
     }
 }

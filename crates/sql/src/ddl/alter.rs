@@ -195,6 +195,7 @@ impl Editor<'_> {
             .try_for_each(|name| super::constraint::check_not_implied(table, name))?;
         self.define_column(table, definition)?;
         self.define_generated(table, definition)?;
+        self.check_may_test_domains(&table.columns[position])?;
         if let Some(value) = self.implied_value(table, position)? {
             let column = &mut table.columns[position];
             column.missing = value;
@@ -306,6 +307,7 @@ impl Editor<'_> {
                     "changing a column's type twice",
                 )])?;
                 computed.push((position, self.change_type(&old, table, position, ty, using.as_ref()).await?));
+                self.check_may_test_domains(&table.columns[position])?;
             }
         }
         self.retype_indexes(table)?;

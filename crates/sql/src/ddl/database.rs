@@ -94,6 +94,11 @@ impl Editor<'_> {
 
     /// Fails unless a session could start with it.
     pub(super) fn apply_preset(&self, presets: &mut Presets, Preset { name, value }: &Preset) -> Result<()> {
+        let guarded = |all: &Presets| {
+            let own = all.iter().filter(|(name, _)| name.eq_ignore_ascii_case(settings::VARIABLE_CONFLICT));
+            Vec::from_iter(own.map(|(_, value)| value.clone()))
+        };
+        let before = guarded(presets);
         match (name.as_deref().map(settings::heading), value) {
             (Some(name), Some(value)) => {
                 refuse([(
@@ -109,6 +114,10 @@ impl Editor<'_> {
             }
             (Some(name), None) => drop(presets.remove(name)),
             (None, _) => presets.clear(),
+        }
+        if guarded(presets) != before && !self.session.is_restoring()? {
+            let is_superuser = || self.catalog.is_superuser(&self.session.role);
+            settings::check_right(settings::VARIABLE_CONFLICT, is_superuser)?;
         }
         Ok(())
     }

@@ -70,7 +70,12 @@ impl Editor<'_> {
             DomainChange::Default(None) => domain.value.default = None,
             DomainChange::Default(Some(written)) => self.set_default(&mut domain.value, written)?,
             DomainChange::NotNull(not_null) => domain.value.not_null = *not_null,
-            DomainChange::AddConstraint(constraint) => self.constrain_domain(of, domain, constraint)?,
+            DomainChange::AddConstraint(constraint) => {
+                let older = Vec::from_iter(domain.checks.iter().map(|own| own.oid));
+                self.constrain_domain(of, domain, constraint)?;
+                let added = domain.checks.iter().filter(|own| !older.contains(&own.oid));
+                self.check_may_compute(added.map(|own| &own.condition))?
+            }
             DomainChange::DropConstraint { name, if_exists } => {
                 if domain.checks.extract_if(.., |check| check.name == *name).count() == 0 {
                     let absent =

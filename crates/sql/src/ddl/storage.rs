@@ -324,6 +324,11 @@ impl Editor<'_> {
             .try_for_each(|own| crate::resolve::check_may_compute(&self.catalog, &self.session.role, own))
     }
 
+    pub(super) fn check_may_test_domains(&mut self, column: &lg_catalog::Column) -> Result<()> {
+        let checks = Vec::from_iter(crate::resolve::domain_checks(&self.catalog, column).cloned());
+        self.check_may_compute(checks.iter())
+    }
+
     pub(super) async fn validate_except(
         &mut self,
         table: &Table,

@@ -5,7 +5,7 @@ mod aliases;
 
 use std::collections::BTreeSet;
 
-use lg_catalog::{Catalog, Definition, Entry, Oid, Part, Search, Table};
+use lg_catalog::{Catalog, Column, Definition, Entry, Oid, Part, Search, Table};
 use lg_query::plan::expr;
 use lg_query::{IN_TRIGGER, UsedField};
 use lg_types::{Error, Result, error};
@@ -136,6 +136,11 @@ fn named(definition: &Definition) -> Vec<Oid> {
 pub fn check_may_compute(catalog: &Catalog, role: &str, definition: &Definition) -> Result<()> {
     let mut called = named(definition).into_iter().filter_map(|oid| catalog.routine_numbered(oid));
     called.try_for_each(|routine| catalog.check_execute(role, routine))
+}
+
+/// The conditions that a new value of `column` must pass for its domains.
+pub fn domain_checks<'a>(catalog: &'a Catalog, column: &Column) -> impl Iterator<Item = &'a Definition> {
+    catalog.domains(column.domain).flat_map(|(_, own)| &own.checks).map(|own| &own.condition)
 }
 
 /// A restored definition may be broken as it was. But the cluster's own overloads must not take its calls.

@@ -21,7 +21,7 @@ use lg_types::{Error, Result, SqlState, error};
 use lg_value::typing::Typer;
 use lg_value::{Context, Expr, Kind, Type};
 
-pub use calls::{check_calls, check_may_compute, with_old_names};
+pub use calls::{check_calls, check_may_compute, domain_checks, with_old_names};
 pub use labels::EnumLiterals;
 pub use upgrade::upgrade;
 pub use usage::{check_type_name, check_written_names};

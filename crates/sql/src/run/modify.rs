@@ -67,8 +67,10 @@ impl Executor<'_> {
         let mut by_rows = always_by_rows || calls(self);
         if progress.goes_singly {
             Box::pin(self.hide_from_source(&mut progress)).await?;
+            // Nothing stops a test that reads a setting ahead of its turn.
+            let configures = values.iter().copied().chain(writing.exprs()).any(crate::call::configures);
             progress.tests_ahead =
-                source.lock_after_calls().filter(|_| !writing.goes_by_rows() && !calls(self));
+                source.lock_after_calls().filter(|_| !writing.goes_by_rows() && !calls(self) && !configures);
         }
         loop {
             let rows = self.advance(source, execution, &mut progress, ALL).await?;

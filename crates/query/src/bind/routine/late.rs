@@ -41,7 +41,9 @@ impl Binder<'_> {
         };
         !routines.called.is_empty()
             && (!routines.avoids_calls || self.is_in_list() || plan.any_expr(expr::calls_routine))
-            && (self.reaches_volatile_routine(plan) || self.is_in_list() && plan.any_expr(may_miss_setting))
+            && (self.reaches_volatile_routine(plan)
+                || routines.defers_stable && plan.any_expr(expr::calls_routine)
+                || self.is_in_list() && plan.any_expr(may_miss_setting))
             && plan.stands_alone()
             && !self.must_run(plan)
     }

@@ -216,10 +216,21 @@ impl Executor<'_> {
         children: Vec<Child>,
     ) -> Result<HashSet<Key>> {
         let (catalog, table) = (self.session.catalog(), rules[0].link.child.clone());
+        let may_compute = |own| crate::resolve::check_may_compute(&catalog, &table.access.owner, own);
+        for rule in rules.iter().filter(|rule| !children.is_empty() && !rule.only_checks() && !rule.deletes())
+        {
+            let of_domains = rule
+                .columns()
+                .iter()
+                .flat_map(|&at| crate::resolve::domain_checks(&catalog, &table.columns[at]));
+            table.checks.iter().map(|own| &own.condition).chain(of_domains).try_for_each(may_compute)?;
+        }
         for rule in rules.iter_mut().filter(|rule| rule.action == KeyAction::SetDefault) {
-            let mut written = rule.columns().iter().flat_map(|&at| &table.columns[at].default);
-            written
-                .try_for_each(|own| crate::resolve::check_may_compute(&catalog, &table.access.owner, own))?;
+            for column in rule.columns().iter().map(|&at| &table.columns[at]) {
+                let inherited =
+                    catalog.domains(column.domain).next().and_then(|own| own.1.value.default.as_ref());
+                column.default.as_ref().or(inherited).map_or(Ok(()), may_compute)?;
+            }
             let default = |&at: &usize| Vocabulary::beside(&catalog).default(&table, at);
             rule.defaults = rule.columns().iter().map(default).collect::<Result<_>>()?;
         }
