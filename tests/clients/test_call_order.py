@@ -169,6 +169,8 @@ SELECT set_config('app.tenant', '3', true), (SELECT n FROM t WHERE id = tenant()
 SELECT sign_in(3), (SELECT n FROM t WHERE id = current_setting('app.tenant')::int)
 SELECT sign_in(3), (SELECT n FROM t WHERE id = tenant()), 3 IN (SELECT tenant())
 SELECT n FROM sign_in(3), t WHERE id = tenant()
+SELECT * FROM tenant() a, sign_in(3) b
+SELECT * FROM sign_in(3) a, tenant() b
 SELECT count(*) FROM empty, f(7)
 WITH new AS (SELECT f(7)) DELETE FROM empty USING new
 WITH new AS (SELECT f(7)) SELECT * FROM t, new WHERE id IN (8, 9)

@@ -321,11 +321,13 @@ impl Order<'_> {
         let mut needs: Vec<_> =
             plan.shared_reads().into_iter().map(|index| (index, StageResult::Shared(index))).collect();
         plan.ops().into_iter().flat_map(Op::exprs).for_each(|expr| self.find_params(expr, &mut needs));
-        // A stable call that runs once may use a setting that a function in `FROM` changes.
+        // A stable call that runs once may use a setting that a function in `FROM` changes. One in `FROM` keeps its place.
         let has_volatile =
             needs.iter().any(|own| self.shared[own.0].plan.any_expr(expr::calls_volatile_routine));
-        let follows = |plan: &Plan| has_volatile && is_stable_call(plan);
-        needs.sort_by_key(|(index, _)| (follows(&self.shared[*index].plan), *index));
+        let follows = |plan: &Plan, result: &StageResult| {
+            has_volatile && matches!(result, StageResult::Param { .. }) && is_stable_call(plan)
+        };
+        needs.sort_by_key(|(index, result)| (follows(&self.shared[*index].plan, result), *index));
         needs.into_iter().for_each(|(index, result)| self.add(index, result));
     }
 
