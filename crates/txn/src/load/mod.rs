@@ -89,6 +89,15 @@ impl Session {
         if self.holds_leases() {
             return Ok(());
         }
+        self.pass_markers(gate, wait).await
+    }
+
+    /// False only if no load with this gate has begun.
+    pub async fn may_have_loads(&self, gate: Key) -> bool {
+        self.pass_markers(gate, Wait::For(Default::default())).await.is_err()
+    }
+
+    async fn pass_markers(&self, gate: Key, wait: Wait) -> Result<()> {
         let markers = Span::Range(KeyRange { start: gate.next(), ..KeyRange::with_prefix(gate) });
         let mut side = Session { number: self.number, ..self.gateway.session("") };
         let locking = Locking { wait, ..Locking::without_rows(Mode::Shared) };

@@ -12,6 +12,7 @@ use tokio::time::timeout;
 
 use crate::ddl::Editor;
 use crate::ddl::courtesy::timed_out;
+use crate::run::Loads;
 use crate::server::Node;
 
 /// How long it waits for the transactions that were open before it. It then queues for the table, as other changes do.
@@ -21,7 +22,7 @@ const PAUSE: Duration = Duration::from_millis(50);
 const GRACE: Duration = Duration::from_secs(10);
 
 impl Editor<'_> {
-    /// Returns false, having changed nothing, if `changes` need the table's lease.
+    /// Returns false, having changed nothing that shows, if `changes` need the table's lease.
     pub(super) async fn widen(&mut self, name: &FullName, changes: &[Change]) -> Result<bool> {
         let table = self.catalog.table(name).ok().filter(|table| self.may_widen(table)).cloned();
         let Some((table, wider)) =
@@ -42,6 +43,10 @@ impl Editor<'_> {
         }
         let txn = &mut self.session.txn;
         txn.offer_layout(lg_txn::Table::new(table.id, table.version), wider.layout()).await?;
+        // A load that began meanwhile may well outlast the grace.
+        if txn.may_have_loads(Loads::gate(&table.name)).await {
+            return Ok(false);
+        }
         txn.wait_for_table_locks(lg_txn::Table::system(table.id)).await?;
         self.session.widened = Some(lg_txn::Table::new(wider.id, wider.version));
         self.catalog.put(wider);
