@@ -50,6 +50,8 @@ Sixteen writers ran the main job's kind of block on 694 tablets of eight nodes. 
 | Under the table's lease | 535 ms; 383 to 639 | 0.43 to 0.66 s |
 | By offers | 196 ms; 125 to 305 | 0.84 to 1.14 s |
 
+On 50 machines with 5,400 tablets, the slowest write took 0.09 to 0.16 s beside it, 0.08 to 0.15 without it, and 0.30 to 0.60 under the lease.
+
 What is left is that each statement reads the catalog's version during its commit, and is then planned again.
 
 ## What it costs
@@ -68,7 +70,7 @@ The simulator's `columns` ordeal hung on that in one of its first 30 seeds. A re
 ## How it was checked
 
 300 seeds of that ordeal passed, with 20,000 faults, 5,190 splits and 524 merges among all their tables. `new_columns_keep_their_values.py` lost no increment on real processes, with nodes killed and changes cancelled.
-Without those, none of its 33,000 increments failed. **It has not been timed on many machines.**
+Without those, none of its 33,000 increments failed. A second model's tests lost no value either, but found that it [passed table locks](bugs/new_column_passes_access_share_lock.md) and [failed loads](bugs/new_column_fails_load_begun_beside_it.md).
 
 ## What stands in the way
 

@@ -1,5 +1,5 @@
-"""ADD COLUMN on a table of many tablets does not wait for a load that began while it waited. That load then fails.
-CONTROL=1 puts the change inside a block, where it leases the table."""
+"""ADD COLUMN on a table of many tablets must wait for a load that began while it waited, or that load fails.
+CONTROL=1 puts the change inside a block, where it leases the table. It needs an idle machine, to keep its steps in order."""
 
 import asyncio
 import os

@@ -1,5 +1,6 @@
-"""ADD COLUMN on a table of many tablets passes an ACCESS SHARE lock that was granted while it waited, as pg_dump takes.
-The lock's holder then fails. CONTROL=1 puts the change inside a block, where it leases the table."""
+"""ADD COLUMN on a table of many tablets must not pass an ACCESS SHARE lock that was granted while it waited, as pg_dump
+takes, or its holder fails. CONTROL=1 puts the change inside a block, where it leases the table.
+It needs an idle machine, to keep its steps in order."""
 
 import asyncio
 import os
