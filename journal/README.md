@@ -18,6 +18,7 @@ These entries overrule each other in places. This is what stands.
 |---|---|---|
 | What could an update cost? | A budget for each stage, beside today's cost | [first-version](first-version.md), [hot-path](hot-path.md), [roofline](roofline.md), [the-core-threads-share](the-core-threads-share.md) |
 | What limits 200 machines? | Round trips, packets, and the few machines whose hosts withhold their cores | [where-the-time-goes](where-the-time-goes.md) |
+| What gives way at the limits, on 50 machines? | Lost zones, 32 analysts and `ADD COLUMN` cost little. Admitted updates past the peak, and joins beside updates, miss their goals | [limits-on-fifty-machines](limits-on-fifty-machines.md) |
 | Does the main job run on a large history? | On 200 machines every answer is right, but the goals of speed are missed | [run-at-full-size](run-at-full-size.md) |
 | Who is in the slowest 1%? | Ranges, and the first second of a sudden load | [the-tail](the-tail.md), [the-slowest-updates](the-slowest-updates.md) |
 | Which threads? | One core thread, one for sessions with a spare, and one for the journal. Sessions run in stages | [transport-task](transport-task.md), [sql-off-the-core-thread](sql-off-the-core-thread.md), [threads](threads.md), [sessions-in-batches](sessions-in-batches.md), [turns-and-wake-ups](turns-and-wake-ups.md) |

@@ -1,5 +1,7 @@
 # Where the main job's time goes on 200 machines
 
+[A later table](limits-on-fifty-machines.md#where-the-time-goes), of 50 machines, has the present build.
+
 ## The questions
 
 One machine has 8 nodes that share 32 cores, and there the cores are the limit. It cannot say what limits 200 nodes that each have cores to spare.
@@ -14,7 +16,7 @@ One machine has 8 nodes that share 32 cores, and there the cores are the limit. 
 The program is a plain release build of `80caa733` with the probes of `5991d6a0`, which time each stage of a request and each phase of a join. Each machine's kernel counters were read twice a second.
 
 The program now has those probes. Start the nodes of `scripts/many-machines` with `LEASEGRID_LOG=info,probe=trace`, and `scripts/where-the-time-goes.py FOLDER NODES JOB` prints the table's stages, phases and cores.
-They are `tracing` events, so each costs one load and comparison while it is off.
+Phases go by each machine's own clock. The probes are `tracing` events, so each costs one load and comparison while it is off.
 
 **The nodes are the target's, and the data is not:** 10 million shipments, without 40 TB beneath them. [That load failed](#history-one-node-kept-thousands-of-tablets). Each figure is of one run of 12 to 25 s. No answer was wrong.
 
