@@ -111,7 +111,8 @@ pub struct Tablet {
     pub has_seen_table_lock: bool,
     /// The transactions whose end is that of a table lock. It is not logged, so a new owner counts all that may be.
     pub table_lockers: Vec<Holder>,
-    /// Those that have lined up here to lock the table, and when the last such one ended.
+    /// Those that have lined up here to lock the table, and when the last such one ended. A new owner does not guess
+    /// them, or `SKIP LOCKED` would wait for whoever has all the rows.
     pub table_claimants: (Vec<Holder>, Timestamp),
     /// The change of definition that has sent a [`Drain`](crate::protocol::Drain), and when that ends at the latest.
     pub closed_by: Option<(Holder, Instant)>,
@@ -172,7 +173,7 @@ impl Tablet {
             key_writes: history.key_writes.into(),
             table_unlocked: table_unlocked.min(host.clock.now()),
             has_seen_table_lock,
-            table_claimants: (Vec::clone(&table_lockers), Timestamp::MIN),
+            table_claimants: (Vec::new(), Timestamp::MIN),
             table_lockers,
             closed_by: None,
             redefiner: None,
