@@ -1,6 +1,6 @@
 # What the fixes of 0.7.0 cost
 
-**No rate or latency of updates changed measurably.** A join alone and the whole run took 3 to 4% longer, just outside the old range.
+**The first fixes changed no rate or latency of updates measurably.** With [the later changes](#after-the-changes-for-speed-at-the-limits), the peak is still the same, but beside joins p99 and a join take 9% longer.
 
 ## Method
 
@@ -48,3 +48,28 @@ Every answer was right in all six runs, and no healthy lease was lost. No transa
 - The main job's peak, CPU for each update and latency are within the old range. So are the queue, REPEATABLE READ and the trigger.
 - The old range is wide, 17% for the peak, because the host disturbed the third old run. So a cost of a few percent would not show. All three new runs with the trigger were 3 to 8% below the two quiet old ones.
 - The whole run took about 4 s longer. The trials have fixed lengths, so that lies in starting, loading, the checks, or the joins alone, whose number varies. Those were not timed apart, and the cause is not known.
+
+## After the changes for speed at the limits
+
+0.6.0 (`06bcda88`) and the newer code (`30668eb4`) took turns, three times, old first, with no run to warm up, on a fresh machine of the same kind.
+Only the main job ran, by the first two lines of the commands above. So the whole run here compares with "the main job's part" there.
+
+| | 0.6.0 | `30668eb4` | Ratio of medians | Counts? |
+|---|--:|--:|--:|---|
+| Saturated without joins, a second | 65,667; 72,293; 70,470 | 70,976; 66,549; 73,668 | 1.01 | No |
+| The nodes' CPU for each, µs | 318; 287; 294 | 290; 313; 283 | 0.99 | No |
+| 35,000 a second beside joins: p99, ms | 31.9; 30.8; 29.8 | 33.3; 36.6; 33.5 | 1.09 | **Slower** |
+| The worst second's p99, ms | 52; 55; 78 | 47; 214; 157 | 2.85 | **Slower** |
+| Renewal p99, ms | 13.1; 19.5; 15.0 | 13.4; 53.8; 23.2 | 1.54 | **Slower** |
+| A join then, s | 1.60; 1.66; 1.54 | 1.75; 1.83; 1.55 | 1.09 | **Slower** |
+| Joins' speed against alone, % | 23; 22; 23 | 20; 20; 22 | 0.89 | **Lower** |
+| A join alone, s | 0.37; 0.36; 0.35 | 0.35; 0.37; 0.34 | 0.97 | No |
+| The whole run, with loading and checks, s | 87; 79; 84 | 81; 83; 84 | 0.99 | No |
+| The whole run's CPU, s | 1,682; 1,568; 1,611 | 1,610; 1,622; 1,607 | 1.00 | No |
+| The host kept the cores waiting, s | 2.8; 0.6; 0.5 | 0.8; 2.4; 0.5 | 1.41 | No |
+
+Joins' speed is computed from the rounded times of a join. Every answer was right: both trials passed their checks in all six runs.
+
+The peak, the CPU for each update, a join alone and the whole run are within the old range, so the earlier 3 to 4% on the last two did not show again.
+**At 35,000 a second beside joins, the newer code is slower:** p99 and a join by 9%, and renewal p99 by 54%, and two of its three runs had a second with a p99 above 150 ms, one of them on a quiet host.
+The cause is not known, and three runs against 0.6.0 cannot tell whether it lies in the fixes, whose ratios above were 1.06, 1.06 and 1.19, or in the later changes.

@@ -90,6 +90,9 @@ class Server:
             wire.put_copy_end()
             wire.flush()
             (result,) = iter(wire.get_result, None)
+        if wire.status == pq.ConnStatus.BAD:
+            # The result has only the end of the stream, and not the server's last words.
+            raise ConnectionError(f"{wire.get_error_message()}\nin {sql}")
         if result.status == pq.ExecStatus.FATAL_ERROR:
             raise Failed((result.error_field(pq.DiagnosticField.SQLSTATE) or b"").decode(), result.get_error_message())
         return result
